@@ -175,6 +175,10 @@ Result<PageRef> SnapshotFile::LoadPageOrStop(PageNumber page_number) {
   ReadContext expired_context{TimePoint(), context_->read_context.priority};
   Result<PageRef> page = snapshot_->ReadPage(page_number, expired_context);
   context_->read_context.request_count += expired_context.request_count;
+  if (page && expired_context.disk_wait_time > 0s && runahead_ != nullptr) {
+    runahead_->HandleDiskRead(page_number, *snapshot_, /*write_set=*/nullptr,
+                              expired_context.disk_wait_time, context_->read_context);
+  }
   if (!page.HasError(ErrorCode::kTimeout)) return page;
   LookupProfile& profile = *stoppable_statement_;
   if (runahead_ != nullptr && !profile.is_refuted) {

@@ -16,6 +16,8 @@ struct MissProfile {
   bool has_parallel_misses = false;
   // Otherwise, the most misses of one execution.
   size_t serial_miss_count = 0;
+  // The serial reads of the disk cache before its first pass, or 0 before any such pass.
+  size_t disk_reads_per_pass = 0;
 };
 
 // Whether the statement is a lookup, each of whose misses depends on the previous one.

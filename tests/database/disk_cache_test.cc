@@ -38,6 +38,29 @@ TEST(DiskCache, AScanAfterARestartOverlapsItsReadsAndFetchesOnlyTheManifest) {
   });
 }
 
+// Each of the join's rows is on its own leaf of `items`.
+TEST(DiskCache, AJoinReadsEachLevelOfATreeInOneBatch) {
+  RunWithCluster({.nodes_per_region = 1, .has_disk_cache = true}, [](TestCluster& cluster) {
+    CreateLocalDatabase(cluster);
+    ASSERT_OK(cluster.ExecuteSql(
+        "us-0", {"CREATE TABLE links AS SELECT id AS item_id FROM items WHERE id % 100 = 0"}));
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, std::string("db"),
+                                         CacheDrop::kMemory));
+    SleepFor(2s);
+    ASSERT_OK(cluster.ExecuteSql("us-0", {"SELECT 1"}));
+    SleepFor(1s);  // For the claim.
+    SimulatedCacheDirectory& disk = cluster.GetDisk("us-0");
+    disk.latency = 100us;
+    const uint64_t initial_read_count = disk.read_count;
+    const TimePoint start_time = GetTime();
+    const auto result = cluster.ExecuteSql(
+        "us-0", {"SELECT sum(length(hex(value))) FROM links JOIN items ON id = item_id"});
+    EXPECT_EQ(result->GetInteger(), 120'000);
+    EXPECT_GE(disk.read_count - initial_read_count, 30);
+    EXPECT_LT(GetTime() - start_time, 15 * disk.latency);
+  });
+}
+
 TEST(DiskCache, AFirstWriteAfterARestartWaitsForOneRequest) {
   RunWithCluster({.nodes_per_region = 1, .has_disk_cache = true}, [](TestCluster& cluster) {
     CreateLocalDatabase(cluster);

@@ -4,6 +4,8 @@
 
 #include "runtime/simulation/simulated_cache_directory.h"
 #include "runtime/simulation/simulation.h"
+#include "storage/layer_key.h"
+#include "storage/pack/wake_packs.h"
 #include "tests/storage/storage_fixture.h"
 
 namespace wakedb {
@@ -169,6 +171,28 @@ TEST(DiskCacheTest, KeepsWakePacksUntilAnotherNodeChangesTheDatabase) {
 }
 
 // As when the cached manifest of a reused name is outdated. No purge would find that pack.
+TEST(DiskCacheTest, ATreePackGetsTheIndexesThatWereReadFromTheDisk) {
+  RunWithNode(kGiB, [](CachingNode& node) {
+    StoredDatabase database;
+    StoredSnapshot base = *database.pages->GetBase();
+    for (LayerInfo& layer : base.layers) layer.inline_index.clear();
+    database.pages->InstallBase(base);
+    EXPECT_EQ(node.VisitDatabase(database, 32), 32 + base.layers.size());
+    node.RunInProcess([&] {
+      const auto pages = node.OpenPages(database, database.id);
+      ReadContext context{kNoDeadline};
+      ASSERT_OK(pages->UpdateWakePacks(context));
+      const auto packs = database.engine->CreateWakePacks(database.name);
+      packs->StartFetches(database.store);
+      packs->WaitForTreePack(kNoDeadline);
+      for (const LayerInfo& layer : base.layers) {
+        EXPECT_EQ(packs->FindIndex(ComputeLayerFingerprint(layer.id)).bytes.size(),
+                  layer.index_size_bytes);
+      }
+    });
+  });
+}
+
 TEST(DiskCacheTest, KeepsNoWakePackOfAnotherDatabase) {
   RunWithNode(kGiB, [](CachingNode& node) {
     StoredDatabase database;

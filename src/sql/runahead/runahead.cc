@@ -23,11 +23,13 @@ constexpr int kArrivalDelayFactor = 16;
 // otherwise take a quarter of a busy node's CPU (journal/instance-size.md).
 constexpr uint64_t kSteadyStateProgramCount = 8;
 constexpr Duration kSteadyStateArrivalDelay = 15ms;
-// A statement reads the disk cache serially until that has cost about ten clones. While passes find
-// few pages, each follows when the wait has grown by a quarter, so that they stay rare.
-constexpr Duration kDiskWaitPerPass = 3ms;
-constexpr int kDiskWaitGrowthDivisor = 4;
-constexpr size_t kMinDiskPassPageCount = 32;
+// A serial read of the disk cache takes five times the CPU time of one in a batch, so a pass pays
+// if it finds this many pages (journal/disk-passes.md). A program first spends as much on serial
+// reads, and twice as much after each pass that did not pay.
+constexpr size_t kMinDiskPassPageCount = 4;
+constexpr size_t kMaxDiskReadsPerPass = 64;
+// A slower batch is left to the passes that follow its arrivals.
+constexpr Duration kMaxDiskBatchWait = 4ms;
 // More misses than a lookup has always start a pass.
 constexpr size_t kMaxSkippedMissCount = 2;
 // After this many serial misses, a second pass assumes that filters reject their rows. After more,
@@ -65,6 +67,8 @@ constexpr PassCost kMaxBudgetPerPass = 8'000'000;
 constexpr Duration kWaitPerCostUnit = 8 * kTimePerCostUnit;
 constexpr PassCost kInitialIdleCost = 300'000;
 
+constexpr PageNumber kNoAwaitedPage = 0;
+
 }  // namespace
 
 // Decides when to run a pass, and how far it goes.
@@ -85,14 +89,21 @@ class Runahead::PassScheduler {
     return RunPass(page_number, connection, context);
   }
 
-  // Returns the number of new pages that it found.
-  size_t RunDiskPass(PageNumber page_number, const PassConnection& connection, Duration wait_time,
-                     ReadContext& context) {
+  // Reads one level of the statement's B-trees after another, each as one batch. The page of the
+  // current read is in memory. Returns whether the first pass found enough pages.
+  bool RunDiskPasses(const PassConnection& connection, Duration wait_time, ReadContext& context) {
     budget_ += wait_time / kWaitPerCostUnit;
     has_page_arrived_ = false;
-    const size_t page_count = history_.requested_pages.size();
-    if (budget_ > 0) RunSinglePass(page_number, connection, context);
-    return history_.requested_pages.size() - page_count;
+    for (bool is_first_pass = true;; is_first_pass = false) {
+      const size_t page_count = history_.requested_pages.size();
+      const PageNumber window_marker = window_marker_;
+      if (budget_ > 0) RunPass(kNoAwaitedPage, connection, context);
+      const bool is_wide = history_.requested_pages.size() - page_count >= kMinDiskPassPageCount;
+      if (window_marker_ != window_marker || !WaitForDiskBatch(context) || !is_wide ||
+          !has_dependent_reads_) {
+        return is_wide || !is_first_pass;
+      }
+    }
   }
 
   // If the cache evicts the page after this read, a later pass can request it again.
@@ -162,6 +173,15 @@ class Runahead::PassScheduler {
  private:
   bool HasFewRequests() const { return arrivals_->CountPendingRequests() < kMinWideRequestCount; }
 
+  bool WaitForDiskBatch(ReadContext& context) const {
+    const TimePoint start_time = GetTime();
+    const TimePoint deadline = std::min(context.deadline, start_time + kMaxDiskBatchWait);
+    while (arrivals_->CountPendingRequests() > 0 && GetTime() < deadline)
+      arrivals_->WaitUntil(deadline);
+    context.wait_time += GetTime() - start_time;
+    return arrivals_->CountPendingRequests() == 0;
+  }
+
   bool SubscribeToWakePacks(const Snapshot& snapshot) const {
     return snapshot.SubscribeToWakePacks([arrivals = arrivals_] { arrivals->Notify(); });
   }
@@ -191,7 +211,7 @@ class Runahead::PassScheduler {
         options.speculation.requested_trees, std::to_underlying<TreeId>);
     options.counts_cached_pages = context.is_cache_thrashing;
     options.skips_commit = context.is_commit_unlikely;
-    options.extends_window = page_number == window_marker_;
+    options.extends_window = page_number != kNoAwaitedPage && page_number == window_marker_;
     options.skips_requested_leaves = options.extends_window && !has_dependent_reads_;
     if (options.extends_window) window_marker_ = 0;
     batch_ = arrivals_->StartBatch();
@@ -245,7 +265,9 @@ class Runahead::PassScheduler {
     budget_ += kBudgetPerPage * result.new_page_count - result.cost;
     if (result.new_page_count >= kWidePassPageCount)
       statement_.miss_score -= std::min(statement_.miss_score, kLargeMissScore);
-    if (result.new_page_count > 0 && statement_.profile != nullptr)
+    // Without an awaited page, even a lookup finds its next one.
+    if (result.new_page_count > (page_number == kNoAwaitedPage ? 1 : 0) &&
+        statement_.profile != nullptr)
       statement_.profile->has_parallel_misses = true;
     pass_count.Increment();
     return result;
@@ -278,6 +300,7 @@ void Runahead::FinishProgram() {
   ++finished_program_count_;
   scheduler_.reset();
   statement_ = {};
+  disk_reads_ = {};
 }
 
 void Runahead::FinishStatement() {
@@ -333,18 +356,29 @@ void Runahead::PrepareScheduler(PageNumber page_number, const Snapshot& snapshot
   if (!scheduler_) scheduler_ = std::make_unique<PassScheduler>(*this, snapshot);
 }
 
-void Runahead::HandleDiskRead(PageNumber page_number, const PassConnection& connection,
+void Runahead::HandleDiskRead(PageNumber page_number, const Snapshot& snapshot, WriteSet* write_set,
                               Duration wait_time, ReadContext& context) {
   context.wait_time += wait_time;
-  statement_.disk_wait_time += wait_time;
-  const Duration interval =
-      std::max(kDiskWaitPerPass, statement_.serial_disk_wait_time / kDiskWaitGrowthDivisor);
-  if (statement_.disk_wait_time < interval || !governor_.CheckResidentMemory(false)) return;
-  statement_.serial_disk_wait_time += std::exchange(statement_.disk_wait_time, {});
-  PrepareScheduler(page_number, connection.snapshot, /*is_unrequested_miss=*/true, context);
+  disk_reads_.wait_time += wait_time;
+  // The statement's first pass follows what its earlier executions have shown.
+  MissProfile* const profile = statement_.has_run_disk_pass ? nullptr : statement_.profile;
+  const size_t interval = kMinDiskPassPageCount << disk_reads_.failed_pass_count;
+  const size_t read_count = profile != nullptr && profile->disk_reads_per_pass != 0
+                                ? profile->disk_reads_per_pass
+                                : interval;
+  if (++disk_reads_.count < read_count || !governor_.CheckResidentMemory(false)) return;
+  PrepareScheduler(page_number, snapshot, /*is_unrequested_miss=*/true, context);
   context.is_cache_thrashing = statement_.max_window_page_count.has_value();
-  if (scheduler_->RunDiskPass(page_number, connection, interval, context) >= kMinDiskPassPageCount)
-    statement_.serial_disk_wait_time = {};
+  const bool has_paid = scheduler_->RunDiskPasses(
+      {host_, governor_, statements_, snapshot, write_set}, disk_reads_.wait_time, context);
+  disk_reads_ = {.failed_pass_count =
+                     has_paid ? 0
+                              : disk_reads_.failed_pass_count + (interval < kMaxDiskReadsPerPass)};
+  statement_.has_run_disk_pass = true;
+  if (profile != nullptr) {
+    profile->disk_reads_per_pass = has_paid ? std::max<size_t>(read_count / 2, 1)
+                                            : std::min(2 * read_count, kMaxDiskReadsPerPass);
+  }
 }
 
 Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snapshot,
@@ -371,7 +405,7 @@ Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snaps
   if (!page.HasError(ErrorCode::kTimeout)) {
     if (scheduler_ && page) scheduler_->HandleHit(page_number, connection, context);
     if (page && probe_context.disk_wait_time > 0s)
-      HandleDiskRead(page_number, connection, probe_context.disk_wait_time, context);
+      HandleDiskRead(page_number, snapshot, write_set, probe_context.disk_wait_time, context);
     return page;
   }
   ++statement_.miss_count;

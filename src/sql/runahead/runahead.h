@@ -31,6 +31,9 @@ class Runahead {
   // whether it found other pages.
   bool PrefetchAfterMiss(PageNumber page_number, const PageOutline* outline,
                          const Snapshot& snapshot, ReadContext& context);
+  // Call it after a read of `page_number` has waited for the disk cache. ReadPage() does.
+  void HandleDiskRead(PageNumber page_number, const Snapshot& snapshot, WriteSet* write_set,
+                      Duration wait_time, ReadContext& context);
 
  private:
   class PassScheduler;
@@ -45,16 +48,19 @@ class Runahead {
     size_t miss_score = 0;
     // `read_count` at the last eviction of a requested page, or the last growth of the limit below.
     size_t window_read_count = 0;
-    // The wait for the disk cache since the last pass that it started, and between that pass and
-    // the last one that found many pages.
-    Duration disk_wait_time{};
-    Duration serial_disk_wait_time{};
+    bool has_run_disk_pass = false;
     // Limits the window of a statement whose prefetches exceed the cache.
     std::optional<size_t> max_window_page_count;
   };
 
-  void HandleDiskRead(PageNumber page_number, const PassConnection& connection, Duration wait_time,
-                      ReadContext& context);
+  // The program's serial reads of the disk cache since its last pass.
+  struct DiskReads {
+    size_t count = 0;
+    Duration wait_time{};
+    // Consecutive passes that found too few pages.
+    size_t failed_pass_count = 0;
+  };
+
   // Precedes the passes of a miss. It starts them anew if the cache has evicted their pages.
   void PrepareScheduler(PageNumber page_number, const Snapshot& snapshot, bool is_unrequested_miss,
                         ReadContext& context);
@@ -67,6 +73,7 @@ class Runahead {
   const RemainingProgram* program_ = nullptr;
   uint64_t finished_program_count_ = 0;
   StatementProgress statement_;
+  DiskReads disk_reads_;
   // Exists from a program's first pass to its end.
   std::unique_ptr<PassScheduler> scheduler_;
 };

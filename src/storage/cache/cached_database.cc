@@ -321,9 +321,10 @@ void CachedDatabase::KeepPack(PackKind kind, const PackDirectory& directory, Sha
   const auto is_in_pack = [&](const LayerInfo& layer) {
     return directory.FindLayer(ComputeLayerFingerprint(layer.id)) != nullptr;
   };
-  // Any other pack can have pages of a database that `storage_ids` does not name.
+  // A pinned database will soon be local. A pack without a current layer can have pages of a
+  // database that `storage_ids` does not name.
   if (const std::lock_guard lock(mutex_);
-      !snapshot_ || std::ranges::none_of(snapshot_->layers, is_in_pack))
+      summary_.is_pinned || !snapshot_ || std::ranges::none_of(snapshot_->layers, is_in_pack))
     return;
   const CachedObjectInfo info{kind, bytes->size()};
   file_.EraseObjects([&](const CachedObjectInfo& stored) { return stored.fingerprint == kind; });

@@ -95,8 +95,8 @@ class LayerIndex {
   uint32_t GetBlockCount() const { return groups_.back().first_block + groups_.back().block_count; }
   size_t GetMemoryBytes() const;
 
-  // For the next tree pack. They are empty unless they were set, which an index from a pack or from
-  // the manifest does not need.
+  // For the next tree pack. They are empty unless they were set, which an index from a pack, the
+  // manifest or the disk cache does not need.
   const std::string& GetEncodedBytes() const { return encoded_bytes_; }
   void SetEncodedBytes(std::string bytes) { encoded_bytes_ = std::move(bytes); }
 

@@ -82,19 +82,33 @@ LayerIndexRef LayerReader::CacheIndex(LayerIndex decoded) const {
   return index;
 }
 
-LayerIndexRef LayerReader::DecodeIndex(const LayerHandle& layer, const std::string& bytes) const {
+LayerIndexRef LayerReader::DecodeIndex(const LayerHandle& layer, const std::string& bytes,
+                                       bool keeps_bytes) const {
   Result<LayerIndex> decoded = LayerIndex::DecodeIndex(*layer.info, layer.page_size, bytes);
   if (!decoded) return nullptr;
-  decoded->SetEncodedBytes(bytes);
+  if (keeps_bytes) decoded->SetEncodedBytes(bytes);
   return CacheIndex(*std::move(decoded));
 }
 
 LayerIndexRef LayerReader::ReadLocalIndex(const LayerHandle& layer) const {
   LayerIndexRef index;
-  ReadInline(layer, layer.GetIndexRange(), [&](const SharedBytes& bytes) {
-    return (index = DecodeIndex(layer, *bytes)) != nullptr;
-  });
+  const auto make_acceptor = [&](bool keeps_bytes) {
+    return [&, keeps_bytes](const SharedBytes& bytes) {
+      return (index = DecodeIndex(layer, *bytes, keeps_bytes)) != nullptr;
+    };
+  };
+  if (!ReadFromDisk(layer, layer.GetIndexRange(), make_acceptor(false)))
+    ReadFromSource(layer, layer.GetIndexRange(), SourceReadKind::kInline, make_acceptor(true));
   return index;
+}
+
+SharedBytes LayerReader::ReadIndexBytesFromDisk(const LayerHandle& layer) const {
+  SharedBytes index_bytes;
+  ReadFromDisk(layer, layer.GetIndexRange(), [&](const SharedBytes& bytes) {
+    if (LayerIndex::DecodeIndex(*layer.info, layer.page_size, *bytes)) index_bytes = bytes;
+    return index_bytes != nullptr;
+  });
+  return index_bytes;
 }
 
 SharedBytes LayerReader::ReadLocalBlock(const LayerHandle& layer, uint32_t block_number) const {
@@ -106,14 +120,10 @@ SharedBytes LayerReader::ReadLocalBlock(const LayerHandle& layer, uint32_t block
                        SelectRetention(layer, /*is_point_read=*/true));
     return true;
   };
-  ReadInline(layer, layer.index->GetByteRange(block_number, block_number + 1), accept_block);
+  const ByteRange range = layer.index->GetByteRange(block_number, block_number + 1);
+  if (!ReadFromDisk(layer, range, accept_block))
+    ReadFromSource(layer, range, SourceReadKind::kInline, accept_block);
   return block;
-}
-
-bool LayerReader::ReadInline(const LayerHandle& layer, ByteRange range,
-                             SharedAcceptor accept_bytes) const {
-  return ReadFromDisk(layer, range, accept_bytes) ||
-         ReadFromSource(layer, range, SourceReadKind::kInline, accept_bytes);
 }
 
 bool LayerReader::ReadFromDisk(const LayerHandle& layer, ByteRange range,
@@ -161,7 +171,7 @@ Fetch::Outcome LayerReader::ReadIndex(const Fetch& fetch) {
   }
   LayerIndexRef copied_index;
   const auto accept_index = [&](const SharedBytes& bytes) {
-    return (copied_index = DecodeIndex(layer, *bytes)) != nullptr;
+    return (copied_index = DecodeIndex(layer, *bytes, /*keeps_bytes=*/true)) != nullptr;
   };
   if (ReadFromSource(layer, fetch.range, ClassifyFetch(fetch), accept_index))
     return {.index = std::move(copied_index)};

@@ -35,6 +35,8 @@ class LayerReader {
   // miss.
   LayerIndexRef ReadLocalIndex(const LayerHandle& layer) const;
   SharedBytes ReadLocalBlock(const LayerHandle& layer, uint32_t block_number) const;
+  // An index from this node's disk does not keep its encoded bytes. Returns null after a miss.
+  SharedBytes ReadIndexBytesFromDisk(const LayerHandle& layer) const;
 
   Fetch::Outcome ExecuteFetch(const Fetch& fetch);
   // Decodes the `predecoded_pages` of a complete fetch into the cache.
@@ -47,13 +49,13 @@ class LayerReader {
   Fetch::Outcome ReadIndex(const Fetch& fetch);
   Fetch::Outcome ReadBlocks(const Fetch& fetch);
   // These return whether `accept_bytes` has succeeded.
-  bool ReadInline(const LayerHandle& layer, ByteRange range, SharedAcceptor accept_bytes) const;
   bool ReadFromSource(const LayerHandle& layer, ByteRange range, SourceReadKind kind,
                       SharedAcceptor accept_bytes) const;
   bool ReadFromDisk(const LayerHandle& layer, ByteRange range, SharedAcceptor accept_bytes) const;
   void KeepOnDisk(const LayerHandle& layer, ByteRange range, SourceReadKind kind,
                   SharedBytes bytes) const;
-  LayerIndexRef DecodeIndex(const LayerHandle& layer, const std::string& bytes) const;
+  LayerIndexRef DecodeIndex(const LayerHandle& layer, const std::string& bytes,
+                            bool keeps_bytes) const;
   Result<std::string> ReadFromStore(const Fetch& fetch);
 
   ObjectStore& store_;

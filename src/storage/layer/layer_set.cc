@@ -227,6 +227,11 @@ Result<std::vector<LayerIndexRef>> LayerSet::ReadIndexes(std::span<const size_t>
   return indexes;
 }
 
+SharedBytes LayerSet::ReadIndexBytesFromDisk(size_t layer_index) const {
+  PageLocator locator(*state_);
+  return state_->queue->GetReader().ReadIndexBytesFromDisk(locator.GetLayer(layer_index));
+}
+
 Result<std::vector<PageSet>> LayerSet::ReadPageSets(ReadContext& context) const {
   const std::vector<LayerInfo>& layers = GetSnapshot()->layers;
   std::vector<size_t> sparse_layers;

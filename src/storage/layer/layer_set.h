@@ -42,6 +42,8 @@ class LayerSet {
   Result<std::vector<PageSet>> ReadPageSets(ReadContext& context) const;
   Result<std::vector<LayerIndexRef>> ReadIndexes(std::span<const size_t> layer_indexes,
                                                  ReadContext& context) const;
+  // See LayerReader::ReadIndexBytesFromDisk().
+  SharedBytes ReadIndexBytesFromDisk(size_t layer_index) const;
   // Return for each page the index of the newest layer that holds it, and its tree in that layer.
   Result<std::vector<size_t>> FindSourceLayers(std::span<const PageNumber> page_numbers,
                                                ReadContext& context) const;

@@ -113,10 +113,13 @@ Status PageLocator::LoadMissingIndexes(PageNumber page_number, ReadContext& cont
                      snapshot_.snapshot->commit.lsn, page_number);
   }
   FetchQueue& queue = *snapshot_.queue;
-  std::erase_if(unloaded_layers_, [&](LayerHandle* layer) {
-    layer->index = queue.GetReader().ReadLocalIndex(*layer);
-    return layer->index != nullptr;
-  });
+  if (queue.GetReader().GetDisk()) {
+    std::ignore = RunConcurrently(unloaded_layers_.size(), kIndexesPerPrefetch, [&](size_t index) {
+      unloaded_layers_[index]->index = queue.GetReader().ReadLocalIndex(*unloaded_layers_[index]);
+      return Status();
+    });
+  }
+  std::erase_if(unloaded_layers_, [](const LayerHandle* layer) { return layer->index != nullptr; });
   if (unloaded_layers_.empty()) return {};
   const WaitTimer timer(context);
   const uint32_t request_count = context.request_count;

@@ -83,11 +83,14 @@ class TreePackBuilder {
     });
     ASSIGN_OR_RETURN(const auto indexes, layers_.ReadIndexes(selected, context_));
     for (size_t i = 0; i < selected.size(); ++i) {
-      // An index that was decoded from the manifest or from a pack has no copy of those bytes.
+      // An index that was decoded from the manifest, a pack or the disk has no copy of those bytes.
       const PackedBytes packed = packs_.FindIndex(indexes[i]->GetFingerprint());
       std::string_view bytes = indexes[i]->GetEncodedBytes();
       if (bytes.empty()) bytes = layers[selected[i]].inline_index;
       if (bytes.empty()) bytes = packed.bytes;
+      const SharedBytes stored =
+          bytes.empty() ? layers_.ReadIndexBytesFromDisk(selected[i]) : nullptr;
+      if (stored) bytes = *stored;
       if (bytes.empty()) builder_.MarkPartial();
       builder_.AddIndex(selected[i], bytes);
     }
