@@ -249,6 +249,47 @@ TEST(CachePolicy, APinnedForkSharesItsSourcesFileAlsoWithAPeer) {
   });
 }
 
+TEST(CachePolicy, ASourceFollowsItsPinnedForkOnlyWhileItIsPinned) {
+  RunWithCluster(MakeOptions(/*replicates=*/true), [](TestCluster& cluster) {
+    CachedItems items(cluster);
+    const std::vector<std::string> node_ids = items.RankNodes();
+    std::string name = "fork";
+    while (items.RankNodes(name) != std::vector{node_ids[0], node_ids[2], node_ids[1]}) name += "x";
+    items.SetPolicy(node_ids[0], kAlways);
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::ForkDatabase, name,
+                                         ForkSource{"db"}, DatabaseSettings()));
+    SleepFor(1min);
+    EXPECT_TRUE(items.IsOnDisk(node_ids[2]));
+    EXPECT_LT(cluster.GetDisk(node_ids[2]).GetAllocatedBytes(), 2 * CachedItems::kMinBytes);
+
+    cluster.StopNode(node_ids[0], 5s);
+    items.CheckRows(node_ids[2], name);
+    EXPECT_EQ(items.layer_get_count + items.pack_get_count, 0);
+    items.Sleep(node_ids[2], CacheDrop::kMemory, name);
+
+    // The stopped node misses the change, and offers the source as pinned.
+    items.SetPolicy(node_ids[1], kAuto);
+    RestartWithEmptyDisk(cluster, node_ids[2]);
+    cluster.StartNode(node_ids[0]);
+    SleepFor(1min);
+    EXPECT_FALSE(items.IsOnDisk(node_ids[2]));
+  });
+}
+
+TEST(CachePolicy, APinDoesNotCopyTheDatabaseToAReplicasRegion) {
+  TestClusterOptions options = MakeOptions(/*replicates=*/true);
+  options.regions = {"us", "eu"};
+  options.nodes_per_region = 1;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CachedItems items(cluster);
+    items.SetPolicy("us-0", kAlways);
+    for (int round = 0; round < 5; ++round, SleepFor(2s))
+      ASSERT_OK(cluster.ExecuteSql("eu-0", {"SELECT * FROM sqlite_schema"}, {.max_staleness = 1h}));
+    EXPECT_GT(cluster.GetDisk("eu-0").GetAllocatedBytes(), 0);
+    EXPECT_FALSE(items.IsOnDisk("eu-0"));
+  });
+}
+
 TEST(CachePolicy, NeedsFormatLevel4) {
   RunWithCluster({.get_format_level = [](const std::string&) { return FormatLevel::kV3; }},
                  [](TestCluster& cluster) {

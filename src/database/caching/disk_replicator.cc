@@ -1,6 +1,7 @@
 #include "database/caching/disk_replicator.h"
 
 #include <map>
+#include <set>
 
 #include "runtime/time_slicer.h"
 #include "storage/cache/disk_cache.h"
@@ -36,6 +37,12 @@ bool NeedsSourceFile(DiskCache& disk, const CacheOffer& offer, const Manifest& m
   return own_bytes / 2 > offer.used_bytes;
 }
 
+CacheOffer MakeOffer(const CacheSummary& summary, double hit_fraction, WallTime now) {
+  const double hit_count = std::min(summary.hits.GetValue(now) * hit_fraction, 0x1p40);
+  return {summary.name,       summary.database_id, summary.snapshot_version,
+          summary.used_bytes, summary.is_pinned,   static_cast<uint64_t>(hit_count)};
+}
+
 }  // namespace
 
 void DiskReplicator::SendOffersPeriodically() {
@@ -57,18 +64,27 @@ size_t DiskReplicator::SendOffers() {
   // By node id.
   std::map<std::string, std::pair<NodeRef, std::vector<CacheOffer>>> offers;
   const WallTime now = GetWallTime();
+  // By id. A pinned fork reads its pinned source's file, so its nodes are offered that too.
+  std::map<DatabaseId, const CacheSummary*> pinned_summaries;
+  for (const CacheSummary& summary : summaries) {
+    if (summary.is_pinned) pinned_summaries[summary.database_id] = &summary;
+  }
+  std::set<std::pair<std::string, DatabaseId>> offered_sources;
   for (TimeSlicer slicer; const CacheSummary& summary : summaries) {
     slicer.YieldIfDue();
     const std::vector<CachePeer> peers = peers_.RankNodes(summary.name);
     for (size_t index = 0; index < std::min(peers.size(), kCopyCount); ++index) {
       if (!peers[index].is_callable || !peers[index].is_serving) continue;
-      const double hit_count =
-          summary.hits.GetValue(now) * (index == 0 ? 1 : kSecondCopyHitFraction);
       auto& [receiver, list] = offers[peers[index].node->id];
       receiver = peers[index].node;
-      list.push_back({summary.name, summary.database_id, summary.snapshot_version,
-                      summary.used_bytes, summary.is_pinned,
-                      static_cast<uint64_t>(std::min(hit_count, 0x1p40))});
+      list.push_back(MakeOffer(summary, index == 0 ? 1 : kSecondCopyHitFraction, now));
+      for (const StorageId id : summary.storage_ids) {
+        const auto source = pinned_summaries.find(id);
+        if (summary.is_pinned && source != pinned_summaries.end() &&
+            offered_sources.emplace(receiver->id, id).second) {
+          list.push_back(MakeOffer(*source->second, kSecondCopyHitFraction, now));
+        }
+      }
     }
   }
   TaskGroup calls;
@@ -140,7 +156,11 @@ Status DiskReplicator::AcceptOffer(const CacheOffer& offer) {
   return fills_.RunFill(
       offer.name, offer.database_id, [&](const VersionedManifest& stored, const auto&) {
         const Manifest& manifest = stored.manifest;
-        if (!offer.is_pinned || !NeedsSourceFile(*node_.storage.GetDiskCache(), offer, manifest))
+        DiskCache& disk = *node_.storage.GetDiskCache();
+        // The sender may not know yet that the pin, which got its offer admitted, has ended.
+        const bool is_admitted = manifest.cache_policy == DatabaseCachePolicy::kAlways ||
+                                 disk.FindSummary(offer.database_id);
+        if (!offer.is_pinned || (is_admitted && !NeedsSourceFile(disk, offer, manifest)))
           OpenDatabase(offer.name, manifest, std::max<uint64_t>(offer.hit_count, 1));
         return Status();
       });

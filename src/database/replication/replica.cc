@@ -23,12 +23,22 @@ void CacheAppendedPages(const Snapshot& snapshot, PageNumber previous_page_count
   }
 }
 
+// A pin applies to the primary region. Elsewhere one read would copy the whole database across
+// regions, and displace the local ones.
+Manifest RemoveRemotePin(const NodeContext& node, Manifest manifest) {
+  if (manifest.cache_policy == DatabaseCachePolicy::kAlways &&
+      manifest.primary_region != node.GetLocalNode().region) {
+    manifest.cache_policy = DatabaseCachePolicy::kAuto;
+  }
+  return manifest;
+}
+
 }  // namespace
 
 Replica::Replica(const NodeContext& node, std::string name, const Manifest& manifest,
                  std::shared_ptr<WakePacks> packs)
     : DatabaseCopy(node, std::move(name), manifest,
-                   OpenManifestPages(node, manifest, std::move(packs))),
+                   OpenManifestPages(node, RemoveRemotePin(node, manifest), std::move(packs))),
       applied_lsn_(manifest.snapshot.commit.lsn) {}
 
 void Replica::InstallBase(StoredSnapshot base) {
