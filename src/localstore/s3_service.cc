@@ -10,6 +10,8 @@ namespace {
 
 // Small enough that a client which cancels a large GET has received what was due by then.
 constexpr uint64_t kSendBlockSize = 256 * kKiB;
+// A blocked request's connection is silent for this long, and then closed.
+constexpr Duration kBlockedRequestDelay = 3s;
 constexpr HttpHeaderView kXmlContentType = {"Content-Type", "application/xml"};
 
 template <typename T>
@@ -54,10 +56,15 @@ S3Result<void> CheckInjectedError(StoreFault fault) {
 }
 
 // The access key identifies the sender, because nodes on one machine share their address.
+std::string_view GetAccessKey(const HttpRequestHead& head) {
+  std::string_view prefix = FindHeader(head.headers, "Authorization").value_or("");
+  prefix = prefix.substr(0, prefix.find('/'));
+  return prefix.substr(prefix.find('=') + 1);
+}
+
 uint64_t IdentifyRequest(const HttpRequestHead& head, StoreOperation operation) {
-  const std::string_view authorization = FindHeader(head.headers, "Authorization").value_or("");
-  return ComputeRequestIdentity(authorization.substr(0, authorization.find('/')), operation,
-                                head.path, FindHeader(head.headers, "Range").value_or(head.query));
+  return ComputeRequestIdentity(GetAccessKey(head), operation, head.path,
+                                FindHeader(head.headers, "Range").value_or(head.query));
 }
 
 }  // namespace
@@ -72,14 +79,16 @@ void S3Service::HandleRequest(HttpExchange& exchange) {
     const HttpHeaderView headers[] = {{"Content-Type", "application/json"}};
     return exchange.SendResponse(200, headers, statistics_.FormatJson(table_->GetUsage()));
   }
-  const bool switches_profile = head.method == "PUT" && head.path == "/_profile";
-  const S3Result<void> result =
-      switches_profile ? SwitchProfile(exchange) : ServeS3Request(exchange);
+  const bool is_put = head.method == "PUT";
+  const S3Result<void> result = is_put && head.path == "/_profile" ? SwitchProfile(exchange)
+                                : is_put && head.path == "/_blocked_access_key"
+                                    ? BlockAccessKey(exchange)
+                                    : ServeS3Request(exchange);
   if (!result) SendS3Error(exchange, result.error());
 }
 
 std::shared_ptr<StoreProfile> S3Service::GetProfile() {
-  const std::shared_lock lock(profile_mutex_);
+  const std::shared_lock lock(mutex_);
   return profile_;
 }
 
@@ -91,7 +100,7 @@ Status S3Service::SetProfile(std::string_view name) {
                      "`wakedb dev` with --store-profile {0}",
                      name);
   }
-  const std::lock_guard lock(profile_mutex_);
+  const std::lock_guard lock(mutex_);
   profile_ = std::move(profile);
   return {};
 }
@@ -106,7 +115,29 @@ S3Result<void> S3Service::SwitchProfile(HttpExchange& exchange) {
   return {};
 }
 
+S3Result<void> S3Service::BlockAccessKey(HttpExchange& exchange) {
+  std::string access_key;
+  ASSIGN_OR_RETURN(access_key, ConvertToS3Result(exchange.ReadBody(kKiB)));
+  absl::StripAsciiWhitespace(&access_key);
+  spdlog::info("access_key_blocked access_key={:?}", access_key);
+  {
+    const std::lock_guard lock(mutex_);
+    blocked_access_key_ = std::move(access_key);
+  }
+  exchange.SendResponse(200, {}, "");
+  return {};
+}
+
+bool S3Service::IsBlocked(const HttpRequestHead& head) {
+  const std::shared_lock lock(mutex_);
+  return !blocked_access_key_.empty() && blocked_access_key_ == GetAccessKey(head);
+}
+
 S3Result<void> S3Service::ServeS3Request(HttpExchange& exchange) {
+  if (IsBlocked(exchange.GetRequest())) {
+    SleepFor(kBlockedRequestDelay);
+    return {};
+  }
   const TimePoint now = GetTime();
   Call call{.exchange = exchange, .profile = GetProfile()};
   ASSIGN_OR_RETURN(call.request, ParseS3Request(exchange.GetRequest()));

@@ -41,8 +41,11 @@ class S3Service : public std::enable_shared_from_this<S3Service> {
 
   // If one of these fails, it has sent nothing.
   S3Result<void> SwitchProfile(HttpExchange& exchange);
+  S3Result<void> BlockAccessKey(HttpExchange& exchange);
   S3Result<void> ServeS3Request(HttpExchange& exchange);
   S3Result<void> SendResponse(const Call& call, const Response& response);
+
+  bool IsBlocked(const HttpRequestHead& head);
 
   S3Result<Response> ExecuteRequest(const Call& call);
   S3Result<Response> ExecuteGet(const Call& call);
@@ -54,8 +57,10 @@ class S3Service : public std::enable_shared_from_this<S3Service> {
   const bool serves_tls_;
   const TimestampRounding rounding_;
   RequestStatistics statistics_;
-  std::shared_mutex profile_mutex_;
+  std::shared_mutex mutex_;
   std::shared_ptr<StoreProfile> profile_;
+  // Empty if none is blocked.
+  std::string blocked_access_key_;
 };
 
 void SendS3Error(HttpExchange& exchange, const S3Error& error);

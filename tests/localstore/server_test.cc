@@ -268,6 +268,23 @@ TEST_F(LocalStoreTest, AppliesFaultyWritesExactlyWhenNotRefused) {
   });
 }
 
+TEST_F(LocalStoreTest, IgnoresOnlyTheBlockedAccessKey) {
+  RunWithStore([&] {
+    const auto make_put = [](const std::string& access_key) {
+      return HttpRequest{
+          "PUT",
+          "/b/" + access_key,
+          {{"Authorization", "AWS4-HMAC-SHA256 Credential=" + access_key + "/date"}}};
+    };
+    ASSERT_EQ(PutObject("/_blocked_access_key", "one"), 200);
+    EXPECT_FALSE(TrySendRequest(make_put("one")));
+    EXPECT_EQ(SendRequest({"GET", "/b/one"}).status, 404);
+    EXPECT_EQ(SendRequest(make_put("one2")).status, 200);
+    ASSERT_EQ(PutObject("/_blocked_access_key", ""), 200);
+    EXPECT_EQ(SendRequest(make_put("one")).status, 200);
+  });
+}
+
 TEST_F(LocalStoreTest, ProfileS3NeedsHttps) {
   RunWithStore([&] { EXPECT_EQ(PutObject("/_profile", "s3"), 400); });
 }
