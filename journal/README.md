@@ -110,6 +110,8 @@ Each entry records one design decision: the problem, the options that were tried
 - [Resuming HTTP streams](stream-resumption.md)
 - [One state machine for a stream](stream-state.md)
 - [A stream's state in its URL](stream-urls.md)
+- [Options in the base URL](base-url-options.md)
+- [Requests of over 300 s](long-requests.md)
 - [Cancelling requests](cancellation.md)
 - [Importing users' files](command-line-import.md)
 - [Usage accounting and request logs](usage-accounting.md)

@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "cluster/peer_frame.h"
+#include "http/cors.h"
 #include "http/url.h"
 #include "runtime/fiber_context.h"
 #include "runtime/real/descriptor_limits.h"
@@ -220,6 +221,17 @@ Status ResolvePublicUrl(NodeOptions& node) {
                         "public_url must start with https:// if tls_certificate_file is set");
 }
 
+Status CheckAllowedOrigins(const NodeOptions& node) {
+  for (const std::string& origin : node.http.cors_allowed_origins) {
+    if (const Status status = ValidateAllowedOrigin(origin); !status)
+      return MakeError(status.error().code, "cors_allowed_origins: {}", status.error().message);
+    RETURN_IF_ERROR(CheckCondition(origin != "*" || !node.authentication.is_insecure_dev,
+                                   "cors_allowed_origins: with insecure_dev, \"*\" would give "
+                                   "every web page full access"));
+  }
+  return {};
+}
+
 Status ResolveSimulatedRoundTrips(ServeConfig& config) {
   ASSIGN_OR_RETURN(const auto entries,
                    SplitRegionEntries("simulated_rtt_ms", config.simulated_round_trips_ms));
@@ -303,6 +315,7 @@ Result<BucketConfig> ResolveServeConfig(
   ASSIGN_OR_RETURN(config.node.http.tls, LoadTlsContext("tls", config.client_tls));
   ASSIGN_OR_RETURN(config.node.peers.tls, LoadTlsContext("peer_tls", config.peer_tls));
   RETURN_IF_ERROR(ResolvePublicUrl(config.node));
+  RETURN_IF_ERROR(CheckAllowedOrigins(config.node));
   ASSIGN_OR_RETURN(BucketConfig buckets, ResolveBuckets(config, get_variable));
   RETURN_IF_ERROR(ResolveMinCancelledBytes(config, buckets));
   return buckets;

@@ -22,6 +22,7 @@ struct CreateOptions {
   bool is_read_only = false;
   bool is_admin = false;
   std::string lifetime = "720h";
+  std::optional<uint64_t> max_staleness_ms;
 };
 
 struct InspectOptions {
@@ -81,6 +82,7 @@ Status CreateToken(const CreateOptions& options) {
     claims["p"][level]["ns"] = options.database_names;
   }
   if (options.is_admin) claims["admin"] = true;
+  if (options.max_staleness_ms) claims["max_staleness_ms"] = *options.max_staleness_ms;
   if (options.lifetime != "never") {
     Duration lifetime{};
     RETURN_IF_ERROR(ApplySetting(BindSetting("expires_in", lifetime, ""), {&options.lifetime, 1},
@@ -138,6 +140,10 @@ void AddTokenCommand(CLI::App& app) {
   admin->excludes(database);  // Administration cannot be limited to some databases.
   create.add_option("--expires-in", creation->lifetime,
                     "A duration such as 15m or 24h, or \"never\".");
+  create
+      .add_option("--max-staleness-ms", creation->max_staleness_ms,
+                  "Allow reads that state no freshness to be this stale.")
+      ->check(CLI::Range(0, std::numeric_limits<int>::max()));
   SetCommandAction(create, [creation] { return CreateToken(*creation); });
 
   CLI::App& inspect = *token.add_subcommand("inspect", "Print a token's claims.");

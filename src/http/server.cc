@@ -5,6 +5,7 @@
 
 #include "base/metrics.h"
 #include "base/prefetch.h"
+#include "http/cors.h"
 #include "http/server_exchange.h"
 #include "runtime/sync.h"
 
@@ -31,8 +32,9 @@ void LingerBeforeClose(ServerConnection& connection) {
   }
 }
 
+// `request_headers` is empty if the request's head is incomplete.
 void RejectRequest(ServerConnection& connection, int status, ErrorCode code,
-                   std::string_view message) {
+                   std::string_view message, std::span<const HttpHeaderView> request_headers = {}) {
   RegisterCounter("wakedb_http_rejected_requests_total", "Requests rejected before any handler.",
                   {{"status", std::to_string(status)}})
       .Increment();
@@ -42,6 +44,7 @@ void RejectRequest(ServerConnection& connection, int status, ErrorCode code,
                      {{{"Content-Type", "application/json"},
                        {"Content-Length", std::to_string(body.size())},
                        {"Connection", "close"}}});
+  AppendCorsHeaders(response, connection.cors_allowed_origins, request_headers);
   if (status == 503) AppendHeader(response, "Retry-After", "1");
   response.append("\r\n").append(body);
   if (connection.socket->WriteBytes(response, GetTime() + connection.io_timeout)) {
@@ -139,10 +142,18 @@ void CancelAbandonedRequest(const HttpServerOptions& options, ServerConnection& 
     connection.stop_source.request_stop();
 }
 
+// Returns when the request needs its next interim response. Only fetch() sends Sec-Fetch-Mode, and
+// some other clients take an interim response for the final one.
+TimePoint GetProgressTime(const HttpServerOptions& options, const MessageHead& head) {
+  const bool needs_progress = options.progress_interval > Duration::zero() && !head.is_http_1_0 &&
+                              FindHeader(head.headers, "Sec-Fetch-Mode");
+  return needs_progress ? GetTime() + options.progress_interval : kNoDeadline;
+}
+
 // With a fiber for each handler, a busy worker receives a batch of requests, handles them all on
 // one recently used stack, and then sends all responses. Each stage stays in the CPU's caches
 // (journal/warm-path.md).
-void RunHandler(const ServerState& state, ServerConnection& connection, HttpExchange& exchange) {
+void RunHandler(const ServerState& state, ServerConnection& connection, ServerExchange& exchange) {
   Future<bool> finished;
   const auto handle_request = [&] {
     state.handler(exchange);
@@ -165,7 +176,11 @@ void RunHandler(const ServerState& state, ServerConnection& connection, HttpExch
   if (finished.WaitForValue(head.arrival_time + state.options.cancellation_delay)) return;
   const std::stop_token disconnect_token =
       connection.socket ? connection.socket->GetDisconnectToken() : std::stop_token();
-  if (finished.WaitForValue(kNoDeadline, disconnect_token)) return;
+  while (!disconnect_token.stop_requested()) {
+    const TimePoint progress_time = GetProgressTime(state.options, connection.reader.GetHead());
+    if (finished.WaitForValue(progress_time, disconnect_token)) return;
+    if (!disconnect_token.stop_requested()) exchange.SendInterimResponse();
+  }
   connection.stop_source.request_stop();
   finished.WaitForValue();
 }
@@ -175,12 +190,16 @@ bool RunExchange(ServerState& state, ServerConnection& connection, ServerExchang
   auto& running_handler_count = state.workers[GetRuntime().GetWorkerIndex()].running_handler_count;
   // First, so that a drain either waits for this request or has already set `is_stopped`.
   ++running_handler_count;
-  if (state.is_stopped) {
+  const HttpRequestHead& head = exchange.GetRequest();
+  if (IsAllowedPreflight(connection.cors_allowed_origins, head.method, head.headers)) {
+    exchange.SendResponse(204, kPreflightHeaders, "");
+  } else if (state.is_stopped) {
     --running_handler_count;
-    RejectRequest(connection, 503, ErrorCode::kUnavailable, "the server has stopped");
+    RejectRequest(connection, 503, ErrorCode::kUnavailable, "the server has stopped", head.headers);
     return false;
+  } else {
+    RunHandler(state, connection, exchange);
   }
-  RunHandler(state, connection, exchange);
   if (connection.stop_source.stop_requested()) connection.stop_source = {};
   exchange.SendBufferedResponse();
   --running_handler_count;
@@ -192,13 +211,16 @@ bool RunExchange(ServerState& state, ServerConnection& connection, ServerExchang
 bool IsExemptFromConnectionLimit(const HttpServerOptions& options, ServerExchange& exchange) {
   const HttpRequestHead& head = exchange.GetRequest();
   if (std::ranges::count(options.monitoring_paths, head.path) > 0) return true;
+  // A browser hides the status of a refused preflight request from its script.
+  if (IsAllowedPreflight(options.cors_allowed_origins, head.method, head.headers)) return true;
   return head.method != "GET" && exchange.BeginBodyRead().has_value() &&
          options.is_exempt_body(exchange.PeekBody(kExemptionPrefixBytes));
 }
 
 void ServeExcessConnection(ServerState& state, ServerConnection& connection) {
-  if (connection.reader.ReadHead(GetTime() + kLingerIdleTimeout, kLingerIdleTimeout) &&
-      !state.is_stopped) {
+  const bool has_head =
+      connection.reader.ReadHead(GetTime() + kLingerIdleTimeout, kLingerIdleTimeout).has_value();
+  if (has_head && !state.is_stopped) {
     const std::atomic<bool> closes_connection = true;
     ServerExchange exchange(connection, closes_connection);
     CancelAbandonedRequest(state.options, connection, exchange.GetRequest().arrival_time);
@@ -209,7 +231,8 @@ void ServeExcessConnection(ServerState& state, ServerConnection& connection) {
   }
   RejectRequest(connection, 503, ErrorCode::kOverloaded,
                 fmt::format("the server is at its limit of {} connections",
-                            state.options.max_connection_count));
+                            state.options.max_connection_count),
+                has_head ? connection.reader.GetHead().headers : std::span<const HttpHeaderView>());
 }
 
 // A client that reuses its most recently released connection prefers those of the slowest worker,

@@ -116,6 +116,11 @@ struct HttpServerOptions {
   };
   // Connections past the limit that are being sent a 503. Further ones are closed at once.
   size_t max_refused_connection_count = 1024;
+  // See http/cors.h. The server answers their preflight requests itself.
+  std::vector<std::string> cors_allowed_origins;
+  // A request of fetch() gets "102 Processing" at this interval, because Node's gives up after 300
+  // s without a byte (journal/long-requests.md). Zero sends none.
+  Duration progress_interval = 4min;
   size_t max_head_bytes = 32 * kKiB;
   Duration idle_timeout = 120s;
   // If set, decides whether the response to a connection's `request_number`, which starts at 1, has

@@ -6,6 +6,7 @@
 #include <boost/beast/http/status.hpp>
 
 #include "base/prefetch.h"
+#include "http/cors.h"
 #include "runtime/runtime.h"
 
 namespace wakedb {
@@ -142,6 +143,21 @@ Status ServerExchange::BeginBodyRead() {
       connection_.socket->WriteBytes("HTTP/1.1 100 Continue\r\n\r\n", GetIoDeadline()));
 }
 
+void ServerExchange::SendInterimResponse() {
+  if (response_state_ != ResponseState::kNotStarted || !IsBodyComplete()) return;
+  is_writing_interim_response_ = true;
+  std::ignore = RecordWrite(
+      connection_.socket->WriteBytes("HTTP/1.1 102 Processing\r\n\r\n", GetIoDeadline()),
+      ResponseState::kNotStarted);
+  is_writing_interim_response_ = false;
+}
+
+bool ServerExchange::CanStartResponse() {
+  // That write blocks only if the client has not read the responses to its earlier requests.
+  while (is_writing_interim_response_) SleepFor(10ms);
+  return response_state_ == ResponseState::kNotStarted;
+}
+
 template <typename T>
 Result<T> ServerExchange::RecordRead(Result<T> result) {
   if (!result) keep_alive_ = false;
@@ -232,6 +248,7 @@ void ServerExchange::PrepareResponse(int status, std::span<const HttpHeaderView>
 
   std::string& head = connection_.response_head;
   FormatResponseHead(head, status, headers);
+  AppendCorsHeaders(head, connection_.cors_allowed_origins, request_.headers);
   if (content_length && CanStatusHaveBody(status)) {
     head.append("Content-Length: ").append(fmt::format_int(*content_length).c_str()).append("\r\n");
   }
@@ -249,7 +266,7 @@ Status ServerExchange::RecordWrite(Status status, ResponseState state_on_success
 void ServerExchange::SendResponse(int status, std::span<const HttpHeaderView> headers,
                                   std::string_view body) {
   // A handler may report the error of a response that has begun. The connection is then closed.
-  if (response_state_ != ResponseState::kNotStarted) return;
+  if (!CanStartResponse()) return;
   PrepareResponse(status, headers, body.size());
   if (!response_has_body_) body = {};
   if (body.size() > kMaxBufferedBodySize) return WriteResponse(body);
@@ -275,7 +292,7 @@ void ServerExchange::WriteResponse(std::string_view body) {
 
 Status ServerExchange::BeginResponse(int status, std::span<const HttpHeaderView> headers,
                                      std::optional<uint64_t> content_length) {
-  if (response_state_ != ResponseState::kNotStarted) return MakeNotWritableError();
+  if (!CanStartResponse()) return MakeNotWritableError();
   if (!content_length && connection_.reader.GetHead().is_http_1_0) {
     deferred_response_ = std::make_unique<DeferredResponse>();
     deferred_response_->status = status;
@@ -358,7 +375,7 @@ Status ServerExchange::FinishResponse() {
 
 Result<std::unique_ptr<Socket>> ServerExchange::UpgradeConnection(
     std::span<const HttpHeaderView> headers) {
-  if (response_state_ != ResponseState::kNotStarted) return MakeNotWritableError();
+  if (!CanStartResponse()) return MakeNotWritableError();
   response_state_ = ResponseState::kAborted;
   FormatResponseHead(connection_.response_head, 101, headers);
   connection_.response_head.append("\r\n");

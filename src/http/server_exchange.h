@@ -14,7 +14,8 @@ struct ServerConnection {
         reader(*socket, HTTP_REQUEST, options.max_head_bytes),
         io_timeout(options.io_timeout),
         cancellation_delay(options.cancellation_delay),
-        should_close(options.should_close_connection) {}
+        should_close(options.should_close_connection),
+        cors_allowed_origins(options.cors_allowed_origins) {}
 
   // Starts loading the request that `reader` holds, and the response buffer, into the CPU's caches.
   void PrefetchRequest() const;
@@ -25,6 +26,7 @@ struct ServerConnection {
   Duration io_timeout;
   Duration cancellation_delay;
   decltype(HttpServerOptions::should_close_connection) should_close;
+  std::span<const std::string> cors_allowed_origins;
   size_t request_count = 0;
   ResourceCharge charge{Resource::kClientConnections};
   // Whether it was accepted near the connection limit, so that `charge` can be refused.
@@ -76,6 +78,9 @@ class ServerExchange final : public HttpExchange {
 
   // Sends 100 Continue if the client awaits it.
   Status BeginBodyRead();
+  // Sends 102 Processing from another fiber of the handler's worker, if the request is complete and
+  // its response has not started.
+  void SendInterimResponse();
   // Called after the handler returns. Discards a small unread body.
   NextAction FinishExchange();
   // Called between the handler and FinishExchange().
@@ -97,6 +102,8 @@ class ServerExchange final : public HttpExchange {
   // Returns the deadline of a write of the response.
   TimePoint BeginWrite();
   bool IsClientAwaitingContinue() const;
+  // First waits for an interim response that is being written.
+  bool CanStartResponse();
   void PrepareResponse(int status, std::span<const HttpHeaderView> headers,
                        std::optional<uint64_t> content_length);
   template <typename T>
@@ -117,6 +124,7 @@ class ServerExchange final : public HttpExchange {
   MemoryReservation body_reservation_;
 
   bool keep_alive_;
+  bool is_writing_interim_response_ = false;
   ResponseState response_state_ = ResponseState::kNotStarted;
   bool response_has_body_ = false;
   bool is_response_chunked_ = false;

@@ -22,6 +22,8 @@ bool IsPipelinePath(std::string_view path) {
   return path == "v2/pipeline" || path == "v3/pipeline";
 }
 
+bool IsVersion1Path(std::string_view path) { return path == "v1/execute" || path == "v1/batch"; }
+
 std::optional<std::string> FindDatabaseInHeaders(std::span<const HttpHeaderView> headers) {
   if (const auto name = FindHeader(headers, "x-namespace")) return std::string(*name);
   const std::string_view host = RemovePort(FindHeader(headers, "Host").value_or(""));
@@ -33,32 +35,26 @@ std::optional<std::string> FindDatabaseInHeaders(std::span<const HttpHeaderView>
 
 struct SqlTarget {
   std::optional<std::string> database_name;
+  Result<UrlOptions> options;
   std::string_view encoded_checkpoint;
   // The part after the base URL, without a leading slash.
   std::string_view path;
 };
 
-// Some drivers append "/v3/pipeline" to a base URL that already ends with a slash.
-void RemoveLeadingSlashes(std::string_view& path) {
-  while (path.starts_with('/')) path.remove_prefix(1);
-}
-
 SqlTarget ParseSqlTarget(const HttpRequestHead& head) {
   SqlTarget target{.path = head.path};
-  auto& [database_name, encoded_checkpoint, path] = target;
+  auto& [database_name, options, encoded_checkpoint, path] = target;
   if (path.starts_with(kDatabasePrefix)) {
     path.remove_prefix(kDatabasePrefix.size());
-    database_name = path.substr(0, path.find('/'));
-    path.remove_prefix(database_name->size());
+    database_name = ConsumePathSegment(path);
   } else {
     database_name = FindDatabaseInHeaders(head.headers);
+    if (path.starts_with('/')) ConsumePathSegment(path);
   }
-  RemoveLeadingSlashes(path);
+  options = ConsumeUrlOptions(path);
   if (path.starts_with(kStreamSegment)) {
     path.remove_prefix(kStreamSegment.size());
-    encoded_checkpoint = path.substr(0, path.find('/'));
-    path.remove_prefix(encoded_checkpoint.size());
-    RemoveLeadingSlashes(path);
+    encoded_checkpoint = ConsumePathSegment(path);
   }
   return target;
 }
@@ -92,9 +88,9 @@ ApiRouter::ApiRouter(DatabaseService& databases, PeerNetwork& peers, Membership&
 
 std::optional<std::string> ApiRouter::FindDatabaseOfNewStream(const HttpRequestHead& head,
                                                               std::string_view body) {
-  const auto [database_name, encoded_checkpoint, path] = ParseSqlTarget(head);
-  if (!database_name || (!IsPipelinePath(path) && path != kCursorPath) || MayHaveBaton(body))
-    return std::nullopt;
+  const auto [database_name, options, encoded_checkpoint, path] = ParseSqlTarget(head);
+  const bool is_sql = IsPipelinePath(path) || path == kCursorPath || IsVersion1Path(path);
+  if (!database_name || !is_sql || MayHaveBaton(body)) return std::nullopt;
   // Otherwise any client could use up the database's share of the admission queue.
   if (!authenticator_.AuthorizeDatabase(FindBearerToken(head.headers), *database_name))
     return std::nullopt;
@@ -136,14 +132,16 @@ Status ApiRouter::RouteRequest(HttpExchange& exchange, Endpoint& endpoint) {
 
 Status ApiRouter::RouteSqlRequest(HttpExchange& exchange, Endpoint& endpoint) {
   const HttpRequestHead& head = exchange.GetRequest();
-  const auto [database_name, encoded_checkpoint, path] = ParseSqlTarget(head);
-  if (IsPipelinePath(path)) {
+  const auto [database_name, options, encoded_checkpoint, path] = ParseSqlTarget(head);
+  RETURN_IF_ERROR(options);
+  const bool is_version_1 = IsVersion1Path(path) && encoded_checkpoint.empty();
+  if (IsPipelinePath(path) || is_version_1) {
     endpoint = Endpoint::kPipeline;
   } else if (path == kCursorPath) {
     endpoint = Endpoint::kCursor;
   } else if (path.empty() && IsWebSocketUpgrade(head)) {
     endpoint = Endpoint::kWebSocket;
-  } else if (path == "v2" || path == "v3") {
+  } else if (path == "v1" || path == "v2" || path == "v3") {
     if (RequireMethod(exchange, "GET")) SendJsonResponse(exchange, 200, "{}");
     return {};
   } else {
@@ -159,10 +157,11 @@ Status ApiRouter::RouteSqlRequest(HttpExchange& exchange, Endpoint& endpoint) {
   }
   RETURN_IF_ERROR(ValidateName("database", *database_name));
   if (endpoint == Endpoint::kWebSocket) {
-    return websocket_endpoint_.ServeConnection(exchange, *database_name);
+    return websocket_endpoint_.ServeConnection(exchange, *database_name, *options);
   }
   if (!RequireMethod(exchange, "POST")) return {};
-  StreamUrl url{.encoded_checkpoint = std::string(encoded_checkpoint)};
+  if (is_version_1) return http_endpoint_.HandleVersion1Request(exchange, *database_name, *options);
+  StreamUrl url{.encoded_checkpoint = std::string(encoded_checkpoint), .options = *options};
   // No driver of version 2 discards its baton.
   if (!encoded_checkpoint.empty() || path.starts_with("v3")) {
     // Also below level 4, so that a wrong setting shows while a rollback is possible.
@@ -171,7 +170,8 @@ Status ApiRouter::RouteSqlRequest(HttpExchange& exchange, Endpoint& endpoint) {
     // cluster's level has risen.
     if (!public_url.empty() &&
         (!encoded_checkpoint.empty() || membership_.GetFormatLevel() >= FormatLevel::kV4)) {
-      url.prefix = fmt::format("{}{}{}/", public_url, kDatabasePrefix, *database_name);
+      url.prefix = fmt::format("{}{}{}/{}", public_url, kDatabasePrefix, *database_name,
+                               options->FormatSegments());
     }
   }
   return http_endpoint_.HandleRequest(exchange, *database_name, std::move(url));

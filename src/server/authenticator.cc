@@ -50,7 +50,8 @@ Result<DatabaseAccess> Authenticator::AuthorizeDatabase(std::string_view token,
     return MakeError(ErrorCode::kPermissionDenied, "the token grants no access to database \"{}\"",
                      database_name);
   }
-  DatabaseAccess access{.is_read_only = level == AccessLevel::kReadOnly};
+  DatabaseAccess access{.is_read_only = level == AccessLevel::kReadOnly,
+                        .max_staleness = claims->max_staleness};
   // A token for every database belongs to no tenant, so no database's revocation ends it.
   if (claims->default_access == AccessLevel::kNone) {
     const bool is_plausible = claims->issue_time <= now + kMaxIssuerClockLead;
@@ -92,9 +93,11 @@ Status Authenticator::CheckRequestOrigin(std::span<const HttpHeaderView> headers
     const std::optional<std::string_view> value = FindHeader(headers, name);
     // The authority follows the last slash of an origin, and is all of a Host.
     if (!value || IsLoopbackHost(RemovePort(value->substr(value->rfind('/') + 1)))) continue;
+    const bool is_origin = name == "Origin";
+    if (is_origin && std::ranges::count(options_.cors_allowed_origins, *value) > 0) continue;
     return MakeError(ErrorCode::kPermissionDenied,
-                     "{} {} is not a loopback name, which a node without authentication requires",
-                     name, QuoteExcerpt(*value));
+                     "{} {} is not a loopback name, which a node without authentication requires{}",
+                     name, QuoteExcerpt(*value), is_origin ? " outside cors_allowed_origins" : "");
   }
   return {};
 }

@@ -15,12 +15,16 @@ struct AuthenticationOptions {
   // Grants everything without a token, to requests whose Host and Origin are loopback names. It is
   // off because any local process gains full access; turn it on for development only.
   bool is_insecure_dev = false;
+  // These also pass that check of Origin. The node copies them from HttpServerOptions.
+  std::vector<std::string> cors_allowed_origins;
 };
 
 struct DatabaseAccess {
   bool is_read_only = true;
   // See QueryRequest.
   std::optional<WallTime> token_issue_time;
+  // See TokenClaims.
+  std::optional<Duration> max_staleness;
 
   // Applies the token's limits to `query`, whose freshness must be set.
   void RestrictQuery(QueryRequest& query) const;

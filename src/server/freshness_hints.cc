@@ -34,11 +34,12 @@ Result<WallTime> ParseSendTime(std::string_view text) {
   return WallTime(std::clamp<int64_t>(*time_ms, 0, WallTime::duration::max() / 1ms) * 1ms);
 }
 
-Status TightenFreshness(Freshness& freshness, const FreshnessHints& hints) {
-  // A token alone sets no time bound, and no field at all means linearizable.
+Status TightenFreshness(Freshness& freshness, const FreshnessHints& hints,
+                        Duration default_staleness) {
+  // A token alone sets no time bound.
   if (hints.max_staleness || !hints.min_token) {
     freshness.max_staleness = std::min(freshness.max_staleness.value_or(Duration::max()),
-                                       hints.max_staleness.value_or(Duration::zero()));
+                                       hints.max_staleness.value_or(default_staleness));
   }
   return MergeToken(freshness.min_token, hints.min_token);
 }
@@ -61,7 +62,7 @@ Result<FreshnessHints> ParseFreshnessHeaders(std::span<const HttpHeaderView> hea
 }
 
 Result<Freshness> ComputeFreshness(const Program& program, const FreshnessHints& defaults,
-                                   bool ignores_probes) {
+                                   bool ignores_probes, Duration default_staleness) {
   Freshness freshness{.max_staleness = std::nullopt};
   for (TextSlicer slicer; const Step& step : program.steps) {
     slicer.CountBytes(step.sql.size());
@@ -76,11 +77,11 @@ Result<Freshness> ComputeFreshness(const Program& program, const FreshnessHints&
       if (!has_hints && (keyword.EndsStatement() || IsTransactionControl(keyword))) continue;
       hints.AddBound(defaults.max_staleness);
       RETURN_IF_ERROR(MergeToken(hints.min_token, defaults.min_token));
-      RETURN_IF_ERROR(TightenFreshness(freshness, hints));
+      RETURN_IF_ERROR(TightenFreshness(freshness, hints, default_staleness));
     } while (!sql.empty());
   }
   if (!freshness.max_staleness && !freshness.min_token) {
-    RETURN_IF_ERROR(TightenFreshness(freshness, defaults));
+    RETURN_IF_ERROR(TightenFreshness(freshness, defaults, default_staleness));
   }
   if (const Duration age = defaults.max_staleness.value_or(Duration::zero());
       age != freshness.GetMaxSnapshotAge())

@@ -14,8 +14,9 @@ Result<FreshnessHints> ParseFreshnessHeaders(std::span<const HttpHeaderView> hea
 // Returns the strictest requirement over the statements of `program`. A field in a statement's
 // leading /*+ ... */ comment tightens the same field of `defaults`. Transaction control statements
 // without such a comment require nothing, because drivers add them to the application's statements.
-// With `ignores_probes`, a step that only tests for autocommit mode requires nothing.
+// With `ignores_probes`, a step that only tests for autocommit mode requires nothing. A statement
+// without any field requires `default_staleness`.
 Result<Freshness> ComputeFreshness(const Program& program, const FreshnessHints& defaults,
-                                   bool ignores_probes = false);
+                                   bool ignores_probes = false, Duration default_staleness = {});
 
 }  // namespace wakedb

@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/bytes.h"
+#include "database/api/statement_hints.h"
 #include "server/text.h"
 
 namespace wakedb {
@@ -126,6 +127,11 @@ Result<TokenClaims> ParseClaims(const Json& payload) {
                      .issue_time = ParseIssueTime(GetClaim(payload, "iat")),
                      .not_before = ParseNumericDate(GetClaim(payload, "nbf"), WallTime::min()),
                      .expiry_time = ParseNumericDate(GetClaim(payload, "exp"), WallTime::max())};
+  if (const Json bound = GetClaim(payload, "max_staleness_ms"); !bound.is_null()) {
+    if (!bound.is_number_unsigned())
+      return MakeInvalidTokenError(R"(claim "max_staleness_ms" must be a non-negative integer)");
+    ASSIGN_OR_RETURN(claims.max_staleness, ParseStaleness(bound.dump()));
+  }
   if (const Json permissions = GetClaim(payload, "p"); !permissions.is_null()) {
     for (const auto& [level_name, level] : kLevels) {
       const Json names = GetClaim(GetClaim(permissions, level_name.c_str()), "ns");

@@ -35,6 +35,8 @@ struct TokenClaims {
   WallTime issue_time;
   WallTime not_before = WallTime::min();
   WallTime expiry_time = WallTime::max();
+  // The default staleness bound of the token's reads.
+  std::optional<Duration> max_staleness;
 
   AccessLevel GetAccessLevel(std::string_view database_name) const;
   // Fails with kUnauthenticated if the token has expired or is not valid yet.

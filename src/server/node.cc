@@ -61,7 +61,9 @@ class NodeImpl final : public Node {
     hrana_options.serves_tls = options_.http.tls != nullptr;
     if (hrana_options.lacks_public_url)
       spdlog::warn(R"(public_url_missing effect="Hrana 3 over HTTP is refused")");
-    router_.emplace(*databases_, *peers_, *membership_, hrana_options, options_.authentication,
+    AuthenticationOptions authentication = options_.authentication;
+    authentication.cors_allowed_origins = options_.http.cors_allowed_origins;
+    router_.emplace(*databases_, *peers_, *membership_, hrana_options, std::move(authentication),
                     options_.peers.cluster_secret);
     is_started_ = true;
     const NodeInfo& node = *peers_->GetLocalNode();

@@ -1,5 +1,4 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { sign } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
@@ -14,8 +13,8 @@ import {
   selectValue,
   sendAdminRequest,
 } from "./support/api.js";
-import { startCluster } from "./support/cluster.js";
-import { findFreeAddress, TestEnvironment, waitUntil, WAKEDB_PATH } from "./support/processes.js";
+import { startCluster, startClusterWithTokens } from "./support/cluster.js";
+import { waitUntil } from "./support/processes.js";
 
 const SELECT_ITEMS = "SELECT * FROM items";
 const SELECT_STALE_ITEMS = `/*+ max_staleness_ms=600000 */ ${SELECT_ITEMS}`;
@@ -25,32 +24,8 @@ const REVOKED = {
     /^(UNAUTHENTICATED|HRANA_WEBSOCKET_ERROR: WebSocket was closed with code 1008): .*revoked/,
 };
 
-/** Starts the nodes "us" and "eu", which require tokens. */
 async function startAuthenticatedCluster(context) {
-  const environment = new TestEnvironment(context);
-  const runWakedb = (...args) =>
-    execFileSync(WAKEDB_PATH, args, { cwd: environment.directory, encoding: "utf8" }).trim();
-  runWakedb("token", "generate-keys");
-  const storeAddress = await findFreeAddress();
-  await environment.startServer(
-    [WAKEDB_PATH, "store", "--data-dir=store", `--listen=${storeAddress}`, "--bucket=wakedb"],
-    async () => (await fetch(`http://${storeAddress}/_stats`)).ok,
-  );
-  const nodes = [];
-  for (const region of ["us", "eu"]) {
-    const address = await findFreeAddress();
-    const flags = `--node-id=${region} --region=${region} --threads=2 --data-dir=${region}
-      --store=s3://wakedb --store-endpoint=http://${storeAddress}
-      --listen=${address} --public-url=http://${address} --peer-listen=127.0.0.1:0
-      --jwt-public-key-file=jwt-public.pem --cluster-secret-file=cluster-secret`.split(/\s+/);
-    await environment.startServer(
-      [WAKEDB_PATH, "serve", ...flags],
-      async () => (await fetch(`http://${address}/readyz`)).ok,
-      { AWS_ACCESS_KEY_ID: "test", AWS_SECRET_ACCESS_KEY: "test", AWS_SESSION_TOKEN: undefined },
-    );
-    nodes.push({ region, url: `http://${address}` });
-  }
-  const createToken = (flag) => runWakedb("token", "create", flag);
+  const { environment, nodes, createToken } = await startClusterWithTokens(context);
   return {
     admin: { ...nodes[0], authToken: createToken("--admin") },
     createToken,

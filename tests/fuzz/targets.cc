@@ -21,6 +21,8 @@ void DecodeHranaJson(std::string_view sample) {
   const std::string_view view(padded.data(), json.copy(padded.data(), json.size()));
   std::ignore = DecodePipelineBody(view);
   std::ignore = DecodeCursorBody(view);
+  std::ignore = DecodeVersion1Execute(view);
+  std::ignore = DecodeVersion1Batch(view);
   std::ignore = DecodeClientMessage(view);
 }
 

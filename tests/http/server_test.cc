@@ -409,5 +409,96 @@ TEST(HttpServer, UpgradeKeepsBufferedBytesAndSanitizesHeaders) {
       });
 }
 
+constexpr std::string_view kAllowedOriginLines =
+    "Vary: Origin\r\nAccess-Control-Allow-Origin: https://a.example\r\n"
+    "Access-Control-Expose-Headers: *\r\n";
+
+std::string FormatPreflight(std::string_view origin) {
+  return fmt::format(
+      "OPTIONS /deny HTTP/1.1\r\nHost: h\r\nOrigin: {}\r\nAccess-Control-Request-Method: "
+      "POST\r\n\r\n",
+      origin);
+}
+
+std::string FormatCrossOriginRequest(std::string_view path, std::string_view origin) {
+  return fmt::format("GET {} HTTP/1.1\r\nHost: h\r\nOrigin: {}\r\n\r\n", path, origin);
+}
+
+TEST(HttpServer, SharesResponsesOnlyWithAllowedOrigins) {
+  RunWithServer(
+      [](HttpServer&) {
+        EXPECT_THAT(ExchangeBytes(FormatPreflight("https://a.example")),
+                    AllOf(StartsWith("HTTP/1.1 204"), HasSubstr(kAllowedOriginLines),
+                          HasSubstr("Allow-Headers: Authorization, *\r\n")));
+        for (const char* path : {"/", "/deny", "/stream"}) {
+          EXPECT_THAT(ExchangeBytes(FormatCrossOriginRequest(path, "https://a.example")),
+                      HasSubstr(kAllowedOriginLines));
+        }
+        for (const char* origin : {"http://a.example", "https://a.example.org", "null", "*"}) {
+          for (const std::string& request :
+               {FormatPreflight(origin), FormatCrossOriginRequest("/deny", origin)}) {
+            EXPECT_THAT(ExchangeBytes(request),
+                        AllOf(StartsWith("HTTP/1.1 403"), HasSubstr("Vary: Origin"),
+                              testing::Not(HasSubstr("Access-Control"))));
+          }
+        }
+      },
+      {.cors_allowed_origins = {"https://b.example", "https://a.example"}});
+  RunWithServer([](HttpServer&) {
+    EXPECT_EQ(ExchangeBytes(FormatPreflight("https://a.example")),
+              "HTTP/1.1 403 Forbidden\r\nContent-Length: 6\r\n\r\ndenied");
+  });
+  RunWithServer(
+      [](HttpServer&) {
+        EXPECT_THAT(ExchangeBytes(FormatPreflight("null")), HasSubstr("Allow-Origin: *\r\n"));
+      },
+      {.cors_allowed_origins = {"*"}});
+}
+
+TEST(HttpServer, SharesItsOwnRefusalsWithAllowedOrigins) {
+  RunWithServer(
+      [](HttpServer& server) {
+        const std::string request = FormatCrossOriginRequest("/", "https://a.example");
+        const auto is_shared_refusal =
+            AllOf(StartsWith("HTTP/1.1 503"), HasSubstr(kAllowedOriginLines));
+        const auto first_socket = ConnectAndSend("");
+        SleepFor(100ms);
+        EXPECT_THAT(ReadFor(*ConnectAndSend(FormatPreflight("https://a.example")), 1s),
+                    StartsWith("HTTP/1.1 204"));
+        EXPECT_THAT(ReadFor(*ConnectAndSend(request), 1s), is_shared_refusal);
+        server.DrainConnections(GetTime());
+        ASSERT_OK(first_socket->WriteBytes(request, kNoDeadline));
+        EXPECT_THAT(ReadFor(*first_socket), is_shared_refusal);
+      },
+      {.max_connection_count = 1, .cors_allowed_origins = {"https://a.example"}});
+}
+
+TEST(HttpServer, SendsInterimResponsesOnlyToFetch) {
+  const std::string interim = "HTTP/1.1 102 Processing\r\n\r\n";
+  const std::string response = FormatEchoResponse("GET /slow ", "");
+  const std::string fetch_request = "GET /slow HTTP/1.1\r\nHost: h\r\nSec-Fetch-Mode: cors\r\n\r\n";
+  RunWithServer(
+      [&](HttpServer&) {
+        EXPECT_EQ(ExchangeBytes(fetch_request), interim + interim + response);
+        EXPECT_EQ(ExchangeBytes("GET /slow HTTP/1.1\r\nHost: h\r\n\r\n"), response);
+        EXPECT_THAT(ExchangeBytes("GET /slow HTTP/1.0\r\nSec-Fetch-Mode: cors\r\n\r\n"),
+                    StartsWith("HTTP/1.1 200"));
+      },
+      {.progress_interval = 1500ms});
+  RunWithServer([&](HttpServer&) { EXPECT_EQ(ExchangeBytes(fetch_request), response); },
+                {.progress_interval = 0s});
+  const auto stream_slowly = [](HttpExchange& exchange) {
+    EXPECT_OK(exchange.BeginResponse(200, {}, 1));
+    SleepFor(5s);
+    EXPECT_OK(exchange.WriteResponseChunk("a"));
+    EXPECT_OK(exchange.FinishResponse());
+  };
+  RunWithServer(
+      [&](HttpServer&) {
+        EXPECT_EQ(ExchangeBytes(fetch_request), "HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\na");
+      },
+      {.progress_interval = 1500ms}, stream_slowly);
+}
+
 }  // namespace
 }  // namespace wakedb

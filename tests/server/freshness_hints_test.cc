@@ -159,5 +159,22 @@ TEST(FreshnessHintsTest, UsesTheStricterBoundOfTwoComments) {
   }
 }
 
+TEST(FreshnessHintsTest, DefaultBoundAppliesOnlyToStatementsWithoutAField) {
+  const std::tuple<std::string, FreshnessHints, std::optional<Duration>> cases[] = {
+      {"SELECT 1", {}, 500ms},
+      {"SELECT 1", {0ms}, 0ms},
+      {"SELECT 1", {900ms}, 900ms},
+      {"SELECT 1", {.min_token = MakeToken(3)}, std::nullopt},
+      {"/*+ max_staleness_ms=900 */ SELECT 1", {}, 900ms},
+      {"/*+ max_staleness_ms=900 */ SELECT 1; SELECT 2", {}, 500ms},
+      {"SELECT 1; /*+ max_staleness_ms=0 */ SELECT 2", {}, 0ms}};
+  for (const auto& [sql, headers, expected_bound] : cases) {
+    const Program program{{{.kind = Step::Kind::kSequence, .sql = sql}}};
+    const Freshness freshness = ComputeFreshness(program, headers, false, 500ms).value();
+    EXPECT_EQ(freshness.max_staleness, expected_bound) << sql;
+    EXPECT_EQ(freshness.GetMaxSnapshotAge(), headers.max_staleness.value_or(0ms)) << sql;
+  }
+}
+
 }  // namespace
 }  // namespace wakedb

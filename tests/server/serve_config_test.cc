@@ -193,5 +193,19 @@ RC_GTEST_PROP(LoggingTest, AnyMessageIsOneValidLine, ()) {
   RC_ASSERT(Json::accept(FormatJsonLogLine("T", "info", message)));
 }
 
+TEST_F(ServeConfigTest, AcceptsOnlyOriginsThatABrowserCanSend) {
+  const auto resolve_origin = [](std::string_view origin) {
+    return ResolveToml(fmt::format("insecure_dev = true\ncors_allowed_origins = ['{}']", origin));
+  };
+  for (const char* origin : {"https://a.example", "http://[::1]:3000", "tauri://localhost"})
+    EXPECT_OK(resolve_origin(origin));
+  for (const char* origin : {"a.example", "https://a.example/", "https://A.example", "null", "",
+                             "https://*.example", "https://a.example:443", "https://", "*"}) {
+    const auto resolved = resolve_origin(origin);
+    ASSERT_FALSE(resolved) << origin;
+    EXPECT_THAT(resolved.error().message, HasSubstr("cors_allowed_origins: "));
+  }
+}
+
 }  // namespace
 }  // namespace wakedb

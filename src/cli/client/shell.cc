@@ -302,8 +302,7 @@ Status Shell::RunDotCommand(const std::string& line) {
   } else if (command == ".mode" && (argument == "table" || argument == "json")) {
     prints_json_ = argument == "json";
   } else if (command == ".freshness" && argument == "linearizable") {
-    state.max_staleness_ms.reset();
-    state.accepts_token_reads = false;
+    state.max_staleness_ms = 0;  // Without a header, the token's default bound would apply.
   } else if (uint64_t bound = 0; command == ".freshness" && absl::SimpleAtoi(argument, &bound)) {
     state.max_staleness_ms = bound;
   } else {

@@ -9,18 +9,6 @@ namespace {
 
 constexpr size_t kMaxExcerptBytes = 200;
 
-Result<Duration> ParseStaleness(std::string_view text) {
-  const std::optional<uint64_t> milliseconds = ParseDecimal<uint64_t>(text);
-  if (!milliseconds) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "expected a non-negative integer of milliseconds, got \"{}\"",
-                     text.substr(0, kMaxExcerptBytes));
-  }
-  // Tightening a bound is always correct, and keeps time arithmetic from overflowing.
-  constexpr uint64_t kMaxMilliseconds = std::chrono::days(365) / 1ms;
-  return std::chrono::milliseconds(std::min(*milliseconds, kMaxMilliseconds));
-}
-
 template <typename T>
 Status SetField(std::optional<T>& field, std::string_view name, const Result<T>& value) {
   if (field) return MakeError(ErrorCode::kInvalidArgument, "{} is given twice", name);
@@ -63,6 +51,18 @@ bool IsHintComment(std::string_view comment) {
 }
 
 }  // namespace
+
+Result<Duration> ParseStaleness(std::string_view text) {
+  const std::optional<uint64_t> milliseconds = ParseDecimal<uint64_t>(text);
+  if (!milliseconds) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "expected a non-negative integer of milliseconds, got \"{}\"",
+                     text.substr(0, kMaxExcerptBytes));
+  }
+  // Tightening a bound is always correct, and keeps time arithmetic from overflowing.
+  constexpr uint64_t kMaxMilliseconds = std::chrono::days(365) / 1ms;
+  return std::chrono::milliseconds(std::min(*milliseconds, kMaxMilliseconds));
+}
 
 Status FreshnessHints::SetMaxStaleness(std::string_view name, std::string_view text) {
   return SetField(max_staleness, name, ParseStaleness(text));

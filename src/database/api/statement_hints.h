@@ -5,6 +5,9 @@
 
 namespace wakedb {
 
+// Parses a staleness bound in decimal milliseconds.
+Result<Duration> ParseStaleness(std::string_view text);
+
 // The freshness fields that a request's headers or one statement's comments state.
 struct FreshnessHints {
   // These parse `text`, and fail if the field is set already. `name` is for the error message.

@@ -20,6 +20,7 @@ struct HranaHttpRequest {
   std::string_view database_name;
   StreamUrl url;
   bool is_cursor = false;
+  bool is_version_1 = false;
   bool is_version_3 = false;
   // The client keeps its baton after a status other than 200.
   bool keeps_baton = false;

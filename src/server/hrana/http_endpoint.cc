@@ -97,6 +97,20 @@ Status HranaHttpEndpoint::HandleRequest(HttpExchange& exchange, std::string_view
   return DispatchRequest(exchange, database_name, std::move(url), /*is_forwarded=*/false);
 }
 
+Status HranaHttpEndpoint::HandleVersion1Request(HttpExchange& exchange,
+                                                std::string_view database_name,
+                                                const UrlOptions& options) {
+  Request request{
+      {.database_name = database_name, .url = {.options = options}, .is_version_1 = true}};
+  std::string_view body;
+  RETURN_IF_ERROR(ReadRequest(exchange, request, body));
+  const WorkScope scope({current_work_tag.work_class, MakeTenantId(database_name)});
+  HttpStream stream;
+  OpenSession(request, stream);
+  HttpResponder responder(exchange, stream);
+  return responder.FinishResponse(ExecuteRequest(request, stream, responder));
+}
+
 Status HranaHttpEndpoint::ReportTransferProgress(const HttpRequestHead& head,
                                                  std::string_view database_name,
                                                  std::string_view baton_text) {
@@ -138,8 +152,11 @@ Status HranaHttpEndpoint::ReadRequest(HttpExchange& exchange, Request& request,
   const WorkScope scope({current_work_tag.work_class, MakeTenantId(request.database_name)});
   ASSIGN_OR_RETURN(body, exchange.ReadBody(context_.options.max_request_bytes));
   request.body_bytes = body.size();
-  ASSIGN_OR_RETURN(request.pipeline,
-                   request.is_cursor ? DecodeCursorBody(body) : DecodePipelineBody(body));
+  const auto decode_body = !request.is_version_1
+                               ? (request.is_cursor ? DecodeCursorBody : DecodePipelineBody)
+                           : head.path.ends_with("batch") ? DecodeVersion1Batch
+                                                          : DecodeVersion1Execute;
+  ASSIGN_OR_RETURN(request.pipeline, decode_body(body));
   request.is_decoded = true;
   if (!hints) return std::unexpected(hints.error());
   return {};
@@ -407,11 +424,19 @@ Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
       pipeline, query.closes_session ? std::string_view() : request.database_name));
   query.program = std::move(pipeline.program);
   const absl::Cleanup restore_program = [&] { pipeline.program = std::move(query.program); };
+  Duration default_staleness =
+      request.url.options.GetDefaultStaleness(request.access, *stream.session, query.program);
+  // Without stream URLs, two drivers would lose their session and then miss their own writes.
+  if (default_staleness > Duration::zero() && membership_.GetFormatLevel() < FormatLevel::kV4)
+    default_staleness = Duration::zero();
   // The driver that sends probes keeps its commit token only with a URL.
-  ASSIGN_OR_RETURN(query.freshness,
-                   ComputeFreshness(query.program, request.hints,
-                                    /*ignores_probes=*/!request.url.prefix.empty()));
+  ASSIGN_OR_RETURN(query.freshness, ComputeFreshness(query.program, request.hints,
+                                                     /*ignores_probes=*/!request.url.prefix.empty(),
+                                                     default_staleness));
   request.access.RestrictQuery(query);
+  responder.SetExtendedErrorCodes(request.url.options.has_extended_error_codes);
+  if (request.is_version_1)
+    return responder.ExecuteVersion1Request(query, pipeline.requests.front());
 
   const auto create_handle = [&](SessionCheckpoint checkpoint, bool is_closed) {
     return CreateHandle(request, stream, std::move(checkpoint), is_closed);

@@ -18,6 +18,9 @@ class HranaHttpEndpoint {
   // Serves a POST whose path ends in "pipeline" or "cursor". After an error, no response has been
   // sent.
   Status HandleRequest(HttpExchange& exchange, std::string_view database_name, StreamUrl url);
+  // The same for "v1/execute" or "v1/batch".
+  Status HandleVersion1Request(HttpExchange& exchange, std::string_view database_name,
+                               const UrlOptions& options);
 
  private:
   struct Request : HranaHttpRequest {

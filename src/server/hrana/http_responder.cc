@@ -93,6 +93,28 @@ void HttpResponder::RecordWrites(const ProgramEffects& effects, bool was_in_tran
   stream_.may_have_written = (was_in_transaction && stream_.may_have_written) || effects.may_write;
 }
 
+Status HttpResponder::EncodePipelineResults(const Program& program) {
+  pipeline_encoder_.SetExtendedErrorCodes(has_extended_error_codes_);
+  return pipeline_encoder_.EncodeResults(std::move(response_->results), program);
+}
+
+Status HttpResponder::ExecuteVersion1Request(QueryRequest& query, const HranaRequest& request) {
+  query.stop_token = exchange_.GetStopToken();
+  RETURN_IF_ERROR(ExecuteProgram(query, nullptr));
+  RETURN_IF_ERROR(EncodePipelineResults(query.program));
+  if (const auto error = pipeline_encoder_.FindError(request)) {
+    http_status_ = 400;
+    body_ = *error;
+  } else {
+    body_ = pipeline_encoder_.BuildMessage([&](std::string& output) {
+      output += '{';
+      pipeline_encoder_.AppendResultField(output, request);
+      output += '}';
+    });
+  }
+  return {};
+}
+
 Status HttpResponder::ExecutePipeline(QueryRequest& query, std::span<const HranaRequest> requests,
                                       HandleFactory create_handle) {
   query.stop_token = exchange_.GetStopToken();
@@ -105,7 +127,7 @@ Status HttpResponder::ExecutePipeline(QueryRequest& query, std::span<const Hrana
     RETURN_IF_ERROR(ExecuteProgram(query, nullptr));
     if (response_->is_in_transaction)
       RecordWrites(AnalyzeEffects(query.program), was_in_transaction);
-    RETURN_IF_ERROR(pipeline_encoder_.EncodeResults(std::move(response_->results), query.program));
+    RETURN_IF_ERROR(EncodePipelineResults(query.program));
     is_rolled_back = CheckCloseRequest(requests, was_in_transaction);
   }
   SessionCheckpoint checkpoint = stream_.session->CreateCheckpoint();
@@ -174,6 +196,7 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, HandleFactory create_ha
   };
   const std::stop_callback on_disconnect(exchange_.GetStopToken(), handle_disconnect);
   CursorEncoder encoder(body_);
+  encoder.SetExtendedErrorCodes(has_extended_error_codes_);
   // A driver that reads only the first row would take the write for a success.
   encoder.DiscardFailedWrites(&query.program);
   // A write that blocks must not keep the transaction's lock after its ROLLBACK was acknowledged.
@@ -305,7 +328,7 @@ Status HttpResponder::SetResults(QueryResponse response, const HranaHttpRequest&
 Status HttpResponder::FinishResponse(Status status) {
   if (!is_streaming_) {
     RETURN_IF_ERROR(status);
-    CallWithHeaders([&](auto headers) { exchange_.SendResponse(200, headers, body_); });
+    CallWithHeaders([&](auto headers) { exchange_.SendResponse(http_status_, headers, body_); });
     return {};
   }
   if (!status) CursorEncoder(body_).EncodeError(status.error());

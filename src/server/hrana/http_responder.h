@@ -25,6 +25,9 @@ class HttpResponder {
 
   // Calls SqlStore::ResolveSqlTexts() on the stream's store, and holds the reservation.
   Status ResolveSqlTexts(Pipeline& pipeline, std::string_view database_name);
+  void SetExtendedErrorCodes(bool is_enabled) { has_extended_error_codes_ = is_enabled; }
+  // The SQL error of an execute request gets status 400.
+  Status ExecuteVersion1Request(QueryRequest& query, const HranaRequest& request);
   Status ExecutePipeline(QueryRequest& query, std::span<const HranaRequest> requests,
                          HandleFactory create_handle);
   // Starts sending the response if the results exceed one chunk. Rolls back a write transaction if
@@ -62,6 +65,7 @@ class HttpResponder {
   // use until `writer` is joined.
   Result<bool> SendEntriesUntilRollback(TaskGroup& writer, std::optional<Duration> idle_timeout);
   void RecordWrites(const ProgramEffects& effects, bool was_in_transaction);
+  Status EncodePipelineResults(const Program& program);
   Status ExecuteProgram(const QueryRequest& query, const ResultSink* sink);
   void RecordResponse();
   // Returns `send(headers)`.
@@ -82,6 +86,8 @@ class HttpResponder {
   // These hold the memory of `body_`, for a pipeline and for a cursor.
   ResponseEncoder pipeline_encoder_;
   MemoryReservation body_reservation_{kExemptResponseBytes};
+  int http_status_ = 200;
+  bool has_extended_error_codes_ = false;
   bool is_streaming_ = false;
   bool has_idle_cursor_ = false;
   bool has_refused_close_ = false;

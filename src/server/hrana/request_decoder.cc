@@ -396,6 +396,19 @@ Pipeline DecodeCursorObject(JsonObject object) {
   return pipeline;
 }
 
+template <RequestType kType>
+Pipeline DecodeVersion1Object(JsonObject object) {
+  constexpr std::string_view kKey = kType == RequestType::kBatch ? "batch" : "stmt";
+  Pipeline pipeline;
+  VisitFields(object, [&](std::string_view key, JsonValue json) {
+    if (key == kKey) RequestDecoder(pipeline).DecodePayload(key, json);
+  });
+  if (pipeline.requests.size() != 1) ThrowInvalid(fmt::format("request needs one \"{}\"", kKey));
+  pipeline.requests[0].type = kType;
+  pipeline.requests.push_back({.type = RequestType::kClose});
+  return pipeline;
+}
+
 ClientMessage DecodeMessageObject(JsonObject object) {
   ClientMessage message;
   std::string_view type;
@@ -425,6 +438,14 @@ Result<Pipeline> DecodePipelineBody(std::string_view json) {
 
 Result<Pipeline> DecodeCursorBody(std::string_view json) {
   return DecodeDocument(json, DecodeCursorObject);
+}
+
+Result<Pipeline> DecodeVersion1Execute(std::string_view json) {
+  return DecodeDocument(json, DecodeVersion1Object<RequestType::kExecute>);
+}
+
+Result<Pipeline> DecodeVersion1Batch(std::string_view json) {
+  return DecodeDocument(json, DecodeVersion1Object<RequestType::kBatch>);
 }
 
 Result<ClientMessage> DecodeClientMessage(std::string_view json) {

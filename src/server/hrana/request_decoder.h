@@ -17,6 +17,10 @@ Result<Pipeline> DecodePipelineBody(std::string_view json);
 // The result has one request, of type kBatch.
 Result<Pipeline> DecodeCursorBody(std::string_view json);
 
+// The bodies of Hrana 1 over HTTP. The result has that request, and a close request.
+Result<Pipeline> DecodeVersion1Execute(std::string_view json);
+Result<Pipeline> DecodeVersion1Batch(std::string_view json);
+
 Result<ClientMessage> DecodeClientMessage(std::string_view json);
 
 }  // namespace wakedb

@@ -110,6 +110,22 @@ void AppendSummary(std::string& json, const StepSummary& summary) {
 
 }  // namespace
 
+void StepErrorEncoder::AppendStepError(std::string& output, std::string_view code,
+                                       std::string_view message) const {
+  // The events have only the primary code. SQLite's message for a primary key has UNIQUE too.
+  static constexpr std::pair<std::string_view, std::string_view> kCodesByPrefix[] = {
+      {"UNIQUE constraint failed", "SQLITE_CONSTRAINT_UNIQUE"},
+      {"NOT NULL constraint failed", "SQLITE_CONSTRAINT_NOTNULL"},
+      {"FOREIGN KEY constraint failed", "SQLITE_CONSTRAINT_FOREIGNKEY"},
+      {"CHECK constraint failed", "SQLITE_CONSTRAINT_CHECK"}};
+  if (has_extended_codes_ && code == "SQLITE_CONSTRAINT") {
+    for (const auto& [prefix, extended_code] : kCodesByPrefix) {
+      if (message.starts_with(prefix)) code = extended_code;
+    }
+  }
+  AppendJsonError(output, code, message);
+}
+
 Status ResponseEncoder::EncodeEvents(std::string_view events, size_t step_count) {
   steps_.resize(step_count);
   return DecodeResults(events, *this);
@@ -167,19 +183,24 @@ void ResponseEncoder::AppendStepJson(std::string& output, size_t step_index) {
   }
 }
 
+void ResponseEncoder::AppendResultField(std::string& output, const HranaRequest& request) {
+  output += R"("result":)";
+  if (request.type != RequestType::kBatch) return AppendStepJson(output, request.first_step_index);
+  output += R"({"step_results":)";
+  AppendBatchArray(output, request, Outcome::kSucceeded);
+  output += R"(,"step_errors":)";
+  AppendBatchArray(output, request, Outcome::kFailed);
+  output += '}';
+}
+
 void ResponseEncoder::AppendResponse(std::string& output, const HranaRequest& request) {
   output += R"({"type":")";
   output += kRequestTypeNames[std::to_underlying(request.type)];
   output += '"';
-  if (request.type == RequestType::kExecute || request.type == RequestType::kDescribe) {
-    output += R"(,"result":)";
-    AppendStepJson(output, request.first_step_index);
-  } else if (request.type == RequestType::kBatch) {
-    output += R"(,"result":{"step_results":)";
-    AppendBatchArray(output, request, Outcome::kSucceeded);
-    output += R"(,"step_errors":)";
-    AppendBatchArray(output, request, Outcome::kFailed);
-    output += '}';
+  if (request.type == RequestType::kExecute || request.type == RequestType::kDescribe ||
+      request.type == RequestType::kBatch) {
+    output += ',';
+    AppendResultField(output, request);
   } else if (request.type == RequestType::kGetAutocommit) {
     output += fmt::format(R"(,"is_autocommit":{})", IsAutocommit(request));
   }
@@ -252,7 +273,7 @@ void ResponseEncoder::VisitStepEnd(const StepSummary& summary) {
 
 void ResponseEncoder::VisitStepError(std::string_view code, std::string_view message) {
   json_.resize(step_offset_);
-  AppendJsonError(json_, code, message);
+  AppendStepError(json_, code, message);
   FinishStep(Outcome::kFailed, /*is_autocommit=*/false);
 }
 
@@ -327,7 +348,7 @@ void CursorEncoder::VisitStepError(std::string_view code, std::string_view messa
   output_ += R"({"type":"step_error","step":)";
   AppendJsonInteger(output_, step_index_);
   output_ += R"(,"error":)";
-  AppendJsonError(output_, code, message);
+  AppendStepError(output_, code, message);
   output_ += "}\n";
 }
 

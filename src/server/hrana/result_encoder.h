@@ -19,8 +19,21 @@ struct StreamHandle {
   std::optional<std::string> base_url;
 };
 
+// Encodes the errors of steps.
+class StepErrorEncoder {
+ public:
+  // See UrlOptions::has_extended_error_codes.
+  void SetExtendedErrorCodes(bool is_enabled) { has_extended_codes_ = is_enabled; }
+
+ protected:
+  void AppendStepError(std::string& output, std::string_view code, std::string_view message) const;
+
+ private:
+  bool has_extended_codes_ = false;
+};
+
 // Encodes the responses to the requests of one pipeline.
-class ResponseEncoder final : private ResultVisitor {
+class ResponseEncoder final : private ResultVisitor, public StepErrorEncoder {
  public:
   // Call it once, with all the events of the pipeline's program.
   Status EncodeEvents(std::string_view events, size_t step_count);
@@ -47,6 +60,8 @@ class ResponseEncoder final : private ResultVisitor {
   std::string BuildMessage(absl::FunctionRef<void(std::string&)> append_message);
   // Within BuildMessage(), appends the response to a request that did not fail.
   void AppendResponse(std::string& output, const HranaRequest& request);
+  // Likewise, only the field "result" of an execute, describe or batch request.
+  void AppendResultField(std::string& output, const HranaRequest& request);
 
   std::string FormatPipelineBody(std::span<const HranaRequest> requests,
                                  const StreamHandle& handle);
@@ -91,7 +106,7 @@ class ResponseEncoder final : private ResultVisitor {
 
 // Encodes cursor entries, each followed by a newline. An entry contains no other newline. It can
 // yield within an entry, so no other fiber may use `output`.
-class CursorEncoder final : private ResultVisitor {
+class CursorEncoder final : private ResultVisitor, public StepErrorEncoder {
  public:
   explicit CursorEncoder(std::string& output) : output_(output) {}
 

@@ -5,6 +5,7 @@
 
 #include "database/api/session.h"
 #include "http/message.h"
+#include "server/hrana/url_options.h"
 #include "server/options.h"
 
 namespace wakedb {
@@ -22,8 +23,9 @@ struct StreamUrl {
   std::string prefix;
   // From the request's URL. Empty if that has none.
   std::string encoded_checkpoint;
+  UrlOptions options;
 
-  WAKEDB_FIELDS(prefix, encoded_checkpoint)
+  WAKEDB_FIELDS(prefix, encoded_checkpoint, options)
 };
 
 // Returns the URL under which the client reaches this region, without a trailing slash. It is empty

@@ -98,11 +98,13 @@ void ApplyRefusal(Stream& stream, RefusalEffect effect) {
 class HranaConnection {
  public:
   HranaConnection(HranaContext& context, HttpExchange& exchange, std::string database_name,
-                  const FreshnessHints& default_hints, std::unique_ptr<Socket> socket)
+                  const FreshnessHints& default_hints, const UrlOptions& url_options,
+                  std::unique_ptr<Socket> socket)
       : context_(context),
         exchange_(exchange),
         database_name_(std::move(database_name)),
         default_hints_(default_hints),
+        url_options_(url_options),
         websocket_(std::move(socket), context.options.max_request_bytes) {
     websocket_.SetProgressHandler(GetKeepAliveInterval(context.options),
                                   [this] { HandleTransferProgress(); });
@@ -470,6 +472,7 @@ class HranaConnection {
   Status ExecuteRequest(Stream& stream, PendingRequest& pending) {
     const HranaRequest& request = pending.GetRequest();
     ResponseEncoder encoder;
+    encoder.SetExtendedErrorCodes(url_options_.has_extended_error_codes);
     if (request.type == RequestType::kCloseStream) stream.session.reset();
     if (request.step_count == 0) {
       SendResponse(pending, std::move(encoder), nullptr);
@@ -490,6 +493,14 @@ class HranaConnection {
   Result<QueryResponse> ExecuteProgram(Stream& stream, PendingRequest& pending,
                                        const ResultSink* sink,
                                        const std::stop_source& stop_source) {
+    // On the request's arrival, the stream's transaction state was not known yet.
+    const Program& program = pending.pipeline.program;
+    if (const Duration bound =
+            url_options_.GetDefaultStaleness(pending.access, *stream.session, program);
+        bound > Duration::zero()) {
+      ASSIGN_OR_RETURN(pending.freshness,
+                       ComputeFreshness(program, default_hints_, /*ignores_probes=*/false, bound));
+    }
     QueryRequest query{.program = std::move(pending.pipeline.program),
                        .freshness = pending.freshness,
                        .stop_token = stop_source.get_token()};
@@ -523,6 +534,7 @@ class HranaConnection {
     // Fetches take from `cursor.entries` while the encoder yields.
     std::string new_entries;
     CursorEncoder encoder(new_entries);
+    encoder.SetExtendedErrorCodes(url_options_.has_extended_error_codes);
     const auto encode_last_events = [&](std::string_view events) -> Status {
       if (cursor.is_closed) return {};
       Status status = ReserveResponseMemory(
@@ -664,6 +676,7 @@ class HranaConnection {
   HttpExchange& exchange_;
   const std::string database_name_;
   const FreshnessHints default_hints_;
+  const UrlOptions url_options_;
   WebSocket websocket_;
   const std::stop_token disconnect_token_ = websocket_.GetDisconnectToken();
   // Cancels the running requests when the connection ends.
@@ -707,7 +720,8 @@ Status RefuseUnknownDatabase(HranaContext& context, const HttpRequestHead& head,
 }  // namespace
 
 Status HranaWebSocketEndpoint::ServeConnection(HttpExchange& exchange,
-                                               std::string_view database_name) {
+                                               std::string_view database_name,
+                                               const UrlOptions& url_options) {
   static auto& gauge = RegisterGauge("wakedb_websocket_connections", "Open WebSocket connections.");
   ASSIGN_OR_RETURN(const FreshnessHints hints,
                    ParseFreshnessHeaders(exchange.GetRequest().headers));
@@ -715,7 +729,8 @@ Status HranaWebSocketEndpoint::ServeConnection(HttpExchange& exchange,
   ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, AcceptWebSocket(exchange, kSubprotocols));
   ++connection_count_;
   gauge.Increment();
-  HranaConnection(context_, exchange, std::string(database_name), hints, std::move(socket))
+  HranaConnection(context_, exchange, std::string(database_name), hints, url_options,
+                  std::move(socket))
       .ReceiveMessages(is_draining_);
   gauge.Decrement();
   --connection_count_;

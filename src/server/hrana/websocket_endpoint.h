@@ -2,6 +2,7 @@
 
 #include "http/server.h"
 #include "server/hrana/context.h"
+#include "server/hrana/url_options.h"
 
 namespace wakedb {
 
@@ -12,7 +13,8 @@ class HranaWebSocketEndpoint {
 
   // Upgrades the connection and serves it until it closes. After an error, no response has been
   // sent.
-  Status ServeConnection(HttpExchange& exchange, std::string_view database_name);
+  Status ServeConnection(HttpExchange& exchange, std::string_view database_name,
+                         const UrlOptions& url_options);
 
   // Closes each connection once it has no request in progress and no open transaction.
   void DrainConnections(TimePoint deadline);
