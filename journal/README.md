@@ -123,6 +123,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Balancing connections over a node's threads](worker-balance.md)
 - [Batched system calls, and one owning core per database](batched-io.md)
 - [The warm read path](warm-path.md)
+- [The CPU time of a read at the peak](peak-reads.md)
 - [The stall of warm reads on one thread](read-stall.md)
 - [Page faults and the allocator](allocator.md)
 - [Admission control](admission-control.md)

@@ -7,13 +7,18 @@
 namespace wakedb {
 namespace {
 
-// Each read is submitted at once, and the kernel queues the completions that do not fit.
+// A full queue is submitted early, and the kernel queues the completions that do not fit.
 constexpr unsigned kEntryCount = 256;
+// From Linux 5.19. Without them, each completion interrupts the worker (journal/peak-reads.md).
+constexpr unsigned kCooperativeFlags = IORING_SETUP_COOP_TASKRUN | IORING_SETUP_TASKRUN_FLAG;
 
 }  // namespace
 
 ReadRing::ReadRing() : ring_(std::make_unique<io_uring>()) {
-  if (io_uring_queue_init(kEntryCount, ring_.get(), 0) == 0) descriptor_.number = ring_->ring_fd;
+  if (io_uring_queue_init(kEntryCount, ring_.get(), kCooperativeFlags) == 0 ||
+      io_uring_queue_init(kEntryCount, ring_.get(), 0) == 0) {
+    descriptor_.number = ring_->ring_fd;
+  }
 }
 
 ReadRing::~ReadRing() {
@@ -35,13 +40,15 @@ std::shared_ptr<ReadRing> ReadRing::CreateRing() {
 
 void ReadRing::StartRead(int descriptor, uint64_t offset, std::span<char> buffer,
                          CompletionHandler handle_completion) {
-  if (io_uring_sqe* const entry = io_uring_get_sqe(ring_.get())) {
-    io_uring_prep_read(entry, descriptor, buffer.data(), buffer.size(), offset);
-    io_uring_sqe_set_data(entry, new CompletionHandler(std::move(handle_completion)));
-  } else {
-    handle_completion(-EBUSY);
-  }
-  HandleCompletions();
+  if (io_uring_sq_space_left(ring_.get()) == 0) HandleCompletions();
+  io_uring_sqe* const entry = io_uring_get_sqe(ring_.get());
+  if (entry == nullptr) return handle_completion(-EBUSY);
+  io_uring_prep_read(entry, descriptor, buffer.data(), buffer.size(), offset);
+  io_uring_sqe_set_data(entry, new CompletionHandler(std::move(handle_completion)));
+  // The ring's fiber runs after the current class's turn, and submits all reads of that turn.
+  descriptor_.input.is_ready = true;
+  if (WorkerFiber* const waiter = std::exchange(descriptor_.input.waiter, nullptr))
+    waiter->Resume();
 }
 
 void ReadRing::HandleCompletions() {

@@ -26,7 +26,8 @@ class ReadRing {
   // `descriptor` and `buffer` must stay valid until `handle_completion` runs.
   void StartRead(int descriptor, uint64_t offset, std::span<char> buffer,
                  CompletionHandler handle_completion);
-  // Runs the handlers of the finished reads. A fiber of the ring also does, when the worker polls.
+  // Submits the started reads, and runs the handlers of the finished ones. A fiber of the ring also
+  // does.
   void HandleCompletions();
 
  private:
