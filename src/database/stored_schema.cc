@@ -63,7 +63,9 @@ Status CheckSchema(const NodeContext& node, const Manifest& manifest, SchemaChec
     RETURN_IF_ERROR(connection->ExecuteProgram(program, context));
     return results;
   };
+  host.SetFormatLevel(node.GetFormatLevel());
   Status status = CheckSchemaIsSupported(execute, scope);
+  host.SetFormatLevel(FormatLevel::kV2);
   if (status && index_check == IndexCheck::kUnlessStale) {
     ReadContext context{GetTime() + options.write_statement_timeout};
     const Result<PageRef> first_page = pages->GetVisibleSnapshot()->ReadPage(1, context);

@@ -4,6 +4,7 @@
 
 #include "sql/savepoint.h"
 #include "sql/tokenizer.h"
+#include "sql/vector_graphs.h"
 
 namespace wakedb {
 namespace {
@@ -137,6 +138,7 @@ SqlStatus RebuildStaleIndexes(SqlConnectionState& connection, TransactionHost& h
   };
   RETURN_IF_ERROR(RunInSavepoint(connection, [&]() -> SqlStatus {
     RETURN_IF_ERROR(OpenWriteTransaction(connection));
+    RETURN_IF_ERROR(connection.authorizer.RunTrusted([&] { return DropVectorGraphs(connection); }));
     uint32_t failures = 0;
     uint32_t table_mask = 0;
     for (const StaleIndex& index : indexes) {

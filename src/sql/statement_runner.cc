@@ -6,6 +6,7 @@
 #include "sql/stale_indexes.h"
 #include "sql/statement_values.h"
 #include "sql/tokenizer.h"
+#include "sql/vector_graphs.h"
 
 namespace wakedb {
 namespace {
@@ -253,13 +254,15 @@ SqlStatus StatementRunner::EnterStatement(StatementKind kind) {
 
 SqlStatus StatementRunner::RebuildIndexesForWrite(StatementKind kind, std::string_view sql) {
   SharedState& guest = connection_.guest;
-  if (guest.has_stale_indexes == 0 && guest.rebuild_failures == 0) return {};
+  const bool has_graph = HasVectorGraph(connection_);
+  const bool has_work = has_graph || guest.has_stale_indexes != 0;
+  if (!has_work && guest.rebuild_failures == 0) return {};
   // DROP INDEX changes no row, and REINDEX repeats a rebuild that has failed.
   Tokenizer tokenizer(sql);
   const Token keyword = tokenizer.ReadFirstToken();
-  if (keyword == "DROP" && tokenizer.ReadToken() == "INDEX") return {};
-  if (guest.has_stale_indexes == 0 && keyword != "REINDEX") return {};
-  if (guest.has_stale_indexes != 0)
+  if (keyword == "DROP" && tokenizer.ReadToken() == "INDEX" && !has_graph) return {};
+  if (!has_work && keyword != "REINDEX") return {};
+  if (has_work)
     RETURN_IF_ERROR(CheckFatalError(context_.host.HandleStaleIndex(StaleIndexUse::kUnstoppable)));
   const SqlStatus status = RebuildStaleIndexes(connection_, context_.host);
   // For RunWithUpgrade(), a conflict of the rebuild is one of this write.
@@ -286,6 +289,7 @@ Status StatementRunner::PinSnapshot(StatementKind kind) {
   };
   set_flag(connection_.guest.permits_blob_like, level >= FormatLevel::kV3);
   set_flag(connection_.guest.requires_math_fingerprint, level >= FormatLevel::kV4);
+  set_flag(connection_.guest.may_have_older_nodes, level < FormatLevel::kV4);
   if (IsWrite(kind)) return file_.PinForWrite();
   bool may_write = connection_.IsInTransaction() && !IsReadOnly();
   if (may_write) {

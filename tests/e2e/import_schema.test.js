@@ -16,9 +16,9 @@ import {
 import { startCluster } from "./support/cluster.js";
 import { WAKEDB_PATH } from "./support/processes.js";
 
-const VECTOR_SCHEMA = `CREATE TABLE movies (embedding F32_BLOB(2));
-  CREATE INDEX similar ON movies (libsql_vector_idx(embedding));
-  INSERT INTO movies VALUES (vector('[1, 2]')), (vector('[3, 4]'));`;
+const HASH_SCHEMA = `CREATE TABLE movies (title);
+  CREATE INDEX similar ON movies (sha3(title));
+  INSERT INTO movies VALUES ('a'), ('b');`;
 
 async function executeOnFile(path, script) {
   const client = createClient({ url: `file:${path}` });
@@ -33,10 +33,10 @@ test("import refuses libSQL's extensions and names the object", async (context) 
       encoding: "utf8",
     }).stderr;
   const cases = [
-    [VECTOR_SCHEMA, /index "similar".*libsql_vector_idx/],
+    [HASH_SCHEMA, /index "similar".*sha3/],
     ["CREATE TABLE items (a) RANDOM ROWID", /\(items\)/],
-    ["CREATE TABLE items (a, b DEFAULT (vector('[0]')))", /table "items".*vector/],
-    ["CREATE VIEW origin AS SELECT vector('[0]')", /view "origin".*vector/],
+    ["CREATE TABLE items (a, b DEFAULT (sha3('a')))", /table "items".*sha3/],
+    ["CREATE VIEW origin AS SELECT sha3('a')", /view "origin".*sha3/],
   ];
   for (const [index, [script, message]] of cases.entries()) {
     const path = join(directory, `${index}.db`);
@@ -46,8 +46,8 @@ test("import refuses libSQL's extensions and names the object", async (context) 
     await assert.rejects(inspectDatabase(nodes[0], "app"), { status: 404 });
   }
 
-  writeFileSync(join(directory, "dump.sql"), VECTOR_SCHEMA);
-  assert.match(importWithCli(join(directory, "dump.sql")), /libsql_vector_idx.*"similar"/);
+  writeFileSync(join(directory, "dump.sql"), HASH_SCHEMA);
+  assert.match(importWithCli(join(directory, "dump.sql")), /sha3.*"similar"/);
 
   const path = join(directory, "0.db");
   await executeOnFile(path, "DROP INDEX similar");

@@ -102,7 +102,18 @@ constexpr GoldenIndex kGoldenIndexes[] = {
     {0xd783cdc6, "(geopoly_contains_point(geopoly_regular(0, 0, 2, 5), i % 3, 0))"},
     {0xe1b21e18, "(geopoly_overlap(geopoly_regular(i % 9, 0, 2, 5), geopoly_regular(0, 0, 4, 4)))"},
     {0x6ba98b88, "(geopoly_within(geopoly_regular(i % 9, 0, 2, 5), geopoly_regular(0, 0, 4, 4)))"},
+    {0x104acc2c, "(regexp('^[a-c]+$|\\d\\.', x), regexpi('ab', x), uuid_str(x), uuid_blob(x))"},
+    {0x87462695, "(vector(VECTOR), vector32(VECTOR), vector64(VECTOR), vector1bit(VECTOR))"},
+    {0x4efa1e80, "(vector8(VECTOR), vector16(VECTOR), vectorb16(VECTOR))"},
+    {0xf2119cae, "(vector_extract(VECTOR), typeof(libsql_vector_idx(x)))"},
+    {0xd8fd7064, "(vector_distance_cos(VECTOR, vector(vector1bit(VECTOR))))"},
+    {0xe282ee9c, "(vector_distance_l2(vector8(VECTOR), vector8(vectorb16(VECTOR))))"},
 };
+
+// Replaces VECTOR in a definition. Its 20 elements use both the lanes and the remainder of a sum.
+constexpr char kVectorSql[] =
+    "printf('[%d.1,-2.7,1e-5,4,5.5,6,7.3,8,9,0.01,11,12,13,14.9,15,16,17,18,19,%d]', i % 99, "
+    "length(s))";
 
 SQL_TEST(IndexKeysTest, EqualThoseOfTheFunctionRevision) {
   TestDatabase database({}, kPageSize);
@@ -111,7 +122,8 @@ SQL_TEST(IndexKeysTest, EqualThoseOfTheFunctionRevision) {
   int index_count = 0;
   for (const auto& [checksum, definition] : kGoldenIndexes) {
     SCOPED_TRACE(definition);
-    session.RunScript(fmt::format("CREATE INDEX i{} ON t{}", ++index_count, definition));
+    session.RunScript(fmt::format("CREATE INDEX i{} ON t{}", ++index_count,
+                                  absl::StrReplaceAll(definition, {{"VECTOR", kVectorSql}})));
     const auto root_page =
         std::get<int64_t>(session.QueryValue("SELECT max(rootpage) FROM sqlite_schema"));
     ASSERT_EQ(session.QueryValue("PRAGMA page_count"), Value(root_page));

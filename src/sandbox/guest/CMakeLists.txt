@@ -7,7 +7,8 @@ set(binary_directory ${CMAKE_CURRENT_BINARY_DIR})
 # An empty SQLITE_PRIVATE lets the other source files call SQLite's internal functions.
 list(TRANSFORM SQLITE_FEATURES PREPEND -D OUTPUT_VARIABLE guest_flags)
 list(APPEND guest_flags --target=wasm32-wasi -std=gnu23 -mbulk-memory -mnontrapping-fptoint
-  -mno-reference-types -isystem${SQLITE_DIRECTORY} -include${source_directory}/hooks.h
+  -mno-reference-types -isystem${SQLITE_DIRECTORY} -isystem${SQLITE_EXTENSION_DIRECTORY}
+  -include${source_directory}/hooks.h
   -DSQLITE_PRIVATE= -DSQLITE_OS_OTHER -DSQLITE_THREADSAFE=0 -DSQLITE_OMIT_SHARED_CACHE
   -DSQLITE_DEFAULT_MEMSTATUS=0 -DSQLITE_OMIT_LOOKASIDE -DSQLITE_UNTESTABLE -DSQLITE_BYTEORDER=1234)
 # For clang-tidy.

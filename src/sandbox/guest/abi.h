@@ -40,6 +40,8 @@ enum GuestCall : uint32_t {
   kGuestIsTemporaryWriteFromMain,
   kGuestSetPageLimit,  // (max page count); that of kGuestConfigure still applies
   kGuestSeedRandom,    // (); replaces the state of SQLite's generator through kHostGenerateRandom
+  // () -> address of the name of a vector index that has libSQL's shadow table, or 0
+  kGuestFindIndexWithGraph,
 };
 
 // Calls of the guest.
@@ -193,6 +195,10 @@ struct SharedState {
   uint32_t permits_blob_like;
   // Likewise, whether every node maintains the header's math fingerprint.
   uint32_t requires_math_fingerprint;
+  // Likewise, whether a node that lacks the functions of extensions.c can open the file.
+  uint32_t may_have_older_nodes;
+  // Whether any schema of this connection has had a vector index.
+  uint32_t has_vector_indexes;
   // That of this process.
   uint32_t math_fingerprint;
   // As of that read.

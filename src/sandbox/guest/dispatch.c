@@ -59,6 +59,7 @@ static void OpenDatabase(void) {
     DefineFunction("load_extension", argument_count, RejectCall);
     DefineFunction("fts3_tokenizer", argument_count, RejectCall);
   }
+  DefineExtensions();
   sqlite3_limit(database, SQLITE_LIMIT_EXPR_DEPTH, 1000);
   sqlite3_limit(database, SQLITE_LIMIT_LIKE_PATTERN_LENGTH, 4096);
   sqlite3_limit(database, SQLITE_LIMIT_VARIABLE_NUMBER, 32766);
@@ -135,7 +136,7 @@ struct TableAccess {
   bool adds_column;
   bool uses_main_schema;
   bool opens_main_table;
-  bool opens_json_table;
+  bool opens_argument_table;
   bool writes_main;
   bool writes_temporary;
 };
@@ -152,9 +153,10 @@ static void AddTableAccess(const Op* instructions, int count, struct TableAccess
       access->adds_column |= instruction->p5 == INITFLAG_AlterAdd;
     } else if (instruction->opcode == OP_VOpen) {
       const VTable* const table = instruction->p4.pVtab;
-      const bool is_json = sqlite3_strglob("json*", table->pMod->zName) == 0;
-      access->opens_json_table |= is_json;
-      access->opens_main_table |= !is_json && !IsTemporaryVirtualTable(table);
+      const bool reads_arguments = sqlite3_strglob("json*", table->pMod->zName) == 0 ||
+                                   strcmp(table->pMod->zName, "generate_series") == 0;
+      access->opens_argument_table |= reads_arguments;
+      access->opens_main_table |= !reads_arguments && !IsTemporaryVirtualTable(table);
     }
   }
 }
@@ -166,10 +168,11 @@ static bool IsTemporaryWriteFromMain(const Vdbe* machine) {
     AddTableAccess(trigger->aOp, trigger->nOp, &access);
   // ADD COLUMN opens pragma_quick_check of the main schema, but reads only the altered table.
   if (access.adds_column && !has_nested_main_access) return false;
-  // json_each and json_tree belong to the main schema, but read only their arguments.
+  // json_each, json_tree and generate_series belong to the main schema, but read only their
+  // arguments.
   const bool reads_main = has_nested_main_access || access.opens_main_table ||
                           ExpandsMainView(machine) ||
-                          (access.uses_main_schema && !access.opens_json_table);
+                          (access.uses_main_schema && !access.opens_argument_table);
   return reads_main && access.writes_temporary && !access.writes_main;
 }
 
@@ -247,6 +250,8 @@ static uint32_t ExecuteCall(enum GuestCall call, uintptr_t first, uintptr_t seco
       return ReleaseFile();
     case kGuestGetStaleIndexName:
       return (uintptr_t)GetStaleIndexName(first);
+    case kGuestFindIndexWithGraph:
+      return (uintptr_t)FindIndexWithGraph();
     case kGuestStoreFunctionRevision:
       return StoreFunctionRevision(first, second);
     case kGuestSpeculateStatement:

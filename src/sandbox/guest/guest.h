@@ -42,6 +42,13 @@ typedef void SqlFunction(sqlite3_context*, int argument_count, sqlite3_value** a
 // Defines or replaces a non-deterministic scalar function.
 void DefineFunction(const char* name, int argument_count, SqlFunction* function);
 void DefineFaultFunctions(void);
+void DefineExtensions(void);
+void DefineVectorFunctions(void);
+int DefineVectorSearch(void);
+// Whether DefineExtensions() defines the function `name`, if any function has that name.
+bool IsExtensionFunction(const char* name);
+// Returns the name of a vector index that has libSQL's shadow table, or null.
+const char* FindIndexWithGraph(void);
 // Returns `result` unless a fault function has replaced it.
 uint32_t ApplyCallFault(enum GuestCall call, uint32_t result);
 
@@ -61,7 +68,8 @@ enum IndexDependency {
   kUsesUnknownFunction = 8,
   // A column for which HasAmbiguousDefault() holds, or a STORED one. It is stale after an import.
   kUsesAmbiguousDefault = 16,
-  // A function that the host's C library computes.
+  // A function that the host's C library computes, or an extension. Either can differ in any
+  // imported file, and in one that has not been checked at format level 4.
   kUsesMathLibrary = 32,
   // Only within ClassifyIndex().
   kUsesVirtualColumn = 64,

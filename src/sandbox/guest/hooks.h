@@ -61,6 +61,14 @@ void LoadFunctionRevision(struct BtShared* file, struct MemPage* first_page);
 // Stores the current revision unless an index is stale. Returns a SQLite result code.
 int AdoptFunctionRevision(void);
 
+// Whether a key of `index` is libsql_vector_idx(). Such an index has no entries.
+bool IsVectorIndex(const struct Index* index);
+// Completes a new `index` whose keys are resolved. These two return false after an error.
+bool PrepareVectorIndex(struct Parse* parser, struct Index* index);
+bool PermitIndexBuild(struct Parse* parser, const struct Index* index);
+// Whether `index` has a WHERE clause, apart from the condition that PrepareVectorIndex() adds.
+bool HasDeclaredCondition(const struct Index* index);
+
 // Generates a program that returns "ok", or why the index is invalid.
 void CodeIndexComparison(struct Parse* parser, const char* index_name);
 // For integrity_check, which may report `max_error_count` errors. Returns a register that is true

@@ -74,6 +74,9 @@ static int ClassifyCall(const Expr* call) {
   if (sqlite3StrICmp(call->u.zToken, "like") == 0 || sqlite3StrICmp(call->u.zToken, "glob") == 0)
     flags |= kUsesLike;
   if (IsMathLibraryFunction(call->u.zToken)) flags |= kUsesMathLibrary;
+  // Before level 4, the header cannot show that this build has computed the entries.
+  if (IsExtensionFunction(call->u.zToken))
+    flags |= kUsesMathLibrary | (shared_state.may_have_older_nodes ? kUsesUnknownFunction : 0);
   return flags;
 }
 

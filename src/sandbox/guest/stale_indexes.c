@@ -52,9 +52,9 @@ bool IsStoredTable(const Index* index) {
   return IsPrimaryKeyIndex(index) && !HasRowid(index->pTable);
 }
 
-// libSQL keeps the B-tree of a vector index empty, and nothing can fill it.
 static bool NeedsRebuild(const Index* index, int dependencies) {
-  if (dependencies == 0 || index->pSchema != database->aDb[0].pSchema) return false;
+  if (dependencies == 0 || index->pSchema != database->aDb[0].pSchema || IsVectorIndex(index))
+    return false;
   const int flags = ClassifyIndex(index);
   return (flags & dependencies) != 0 && (flags & kUsesUnknownFunction) == 0;
 }

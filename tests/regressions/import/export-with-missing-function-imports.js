@@ -17,8 +17,8 @@ function exportDatabase(name) {
 
 await requireAdmin(node, "PUT", "/databases/source", {});
 await requireSql(node, "source", [
-  "CREATE TABLE item (id DEFAULT (uuid()))",
-  "CREATE VIEW matching AS SELECT * FROM item WHERE id REGEXP 'a'",
+  "CREATE TABLE item (id DEFAULT (sha3('a')))",
+  "CREATE VIEW matching AS SELECT * FROM item WHERE id = sha3('a')",
   "INSERT INTO item VALUES ('a')",
 ]);
 const filePath = exportDatabase("source");

@@ -30,10 +30,10 @@ const cases = IS_CONTROL
   : [
       [
         "module-in-trigger",
-        "CREATE TABLE slots (number); CREATE TRIGGER expand AFTER INSERT ON items BEGIN INSERT INTO slots SELECT value FROM generate_series(1, new.value); END",
+        "CREATE TABLE slots (number); CREATE TRIGGER expand AFTER INSERT ON items BEGIN INSERT INTO slots SELECT candidate FROM completion(new.value); END",
         INSERT,
       ],
-      ["module-in-view", "CREATE VIEW report AS SELECT value FROM generate_series(1, 10)", SELECT],
+      ["module-in-view", "CREATE VIEW report AS SELECT candidate FROM completion('SEL')", SELECT],
       [
         "collation-in-order-by",
         "CREATE VIEW report AS SELECT value FROM items ORDER BY value COLLATE uint",

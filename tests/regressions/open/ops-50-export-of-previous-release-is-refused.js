@@ -30,6 +30,8 @@ const exportBase64 = await loadFixture(
   { usesCurrentRelease: IS_CONTROL },
 );
 const node = await cluster.addNode("a", "us");
-fs.writeFileSync(exportPath, exportBase64, "base64");
+// This release has generate_series, so another name of the same length replaces it.
+const exportText = Buffer.from(exportBase64, "base64").toString("latin1");
+fs.writeFileSync(exportPath, exportText.replace("generate_series", "missing_numbers"), "latin1");
 const { exitCode, stderr } = await cluster.runCli(node, "import", "after", exportPath);
 reportVerdict(exitCode !== 0, `import after the upgrade: exit code ${exitCode} ${stderr}`);
