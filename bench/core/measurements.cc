@@ -10,7 +10,8 @@ namespace {
 constexpr std::pair<std::string_view, double ServerTiming::*> kTimingFields[] = {
     {"wake;dur=", &ServerTiming::wake_ms},     {"pages;dur=", &ServerTiming::pages_ms},
     {"commit;dur=", &ServerTiming::commit_ms}, {"rounds;desc=", &ServerTiming::round_count},
-    {"gets;desc=", &ServerTiming::get_count},
+    {"gets;desc=", &ServerTiming::get_count},  {"cpu;dur=", &ServerTiming::cpu_ms},
+    {"total;dur=", &ServerTiming::total_ms},
 };
 
 void AddTiming(ServerTiming& total, const ServerTiming& timing) {

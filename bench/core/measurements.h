@@ -17,11 +17,13 @@ struct ServerTiming {
   double commit_ms = 0;
   double round_count = 0;
   double get_count = 0;
+  double cpu_ms = 0;
+  double total_ms = 0;
 
   // Ignores unknown metrics.
   void AddHeader(std::string_view header);
 
-  WAKEDB_FIELDS(wake_ms, pages_ms, commit_ms, round_count, get_count)
+  WAKEDB_FIELDS(wake_ms, pages_ms, commit_ms, round_count, get_count, cpu_ms, total_ms)
 };
 
 struct Outcome {

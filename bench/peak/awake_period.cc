@@ -100,6 +100,8 @@ void AwakePeriod::MeasureFailover() {
 
 void AwakePeriod::SendWake(TimePoint scheduled_time) {
   const WakeVariant& variant = kWakeVariants[period_.wake_variant_index];
+  const RoutedNode* const node =
+      worker_.router.FindPlacement(period_.home_region, period_.database);
   Outcome outcome{.lateness = GetTime() - scheduled_time};
   if (variant.kind == OperationKind::kInsert) {
     outcome = SendWrite(plan_.GetWorkingSetSize(), scheduled_time);
@@ -115,6 +117,14 @@ void AwakePeriod::SendWake(TimePoint scheduled_time) {
       if (!session_token_) session_token_ = outcome.token;
     }
   }
+  worker_.GetWindow(scheduled_time)
+      .wake_samples.push_back({{fmt::format("class {}", kPeakClassNames[variant.class_index]),
+                                fmt::format("source {}", period_.dataset_index),
+                                fmt::format("node {}", node == nullptr ? "none" : node->id)},
+                               ToMilliseconds(GetTime() - scheduled_time),
+                               ToMilliseconds(outcome.lateness),
+                               outcome.retry_count,
+                               outcome.timing});
   RecordOutcome(static_cast<PeakClass>(variant.class_index), scheduled_time, std::move(outcome));
 }
 

@@ -223,6 +223,7 @@ Result<Report> BuildPeakReport(const PeakResult& result, const PeakReportOptions
   for (size_t index = 0; index < total.classes.size(); ++index)
     report.AddMeasurements(kPeakClassNames[index], total.classes[index]);
   report.AddMeasurements("cached_commit", total.cached_commits);
+  AddWakeBreakdown(total.wake_samples, report);
   const std::span samples = std::span(result.samples).subspan(first, end - first + 1);
   report.sections["nodes"] = DescribeNodes(samples, window_seconds);
   const Json store_rates = ComputeStoreRates(result.samples[first], result.samples[end], seconds);

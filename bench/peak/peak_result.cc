@@ -45,6 +45,7 @@ void PeakWindow::MergeFrom(const PeakWindow& other) {
   replica_read_count += other.replica_read_count;
   unknown_write_count += other.unknown_write_count;
   warm_wake_count += other.warm_wake_count;
+  std::ranges::copy(other.wake_samples, std::back_inserter(wake_samples));
 }
 
 Status PeakResult::MergeFrom(const PeakResult& other) {

@@ -7,6 +7,7 @@
 
 #include "base/envelope.h"
 #include "bench/core/measurements.h"
+#include "bench/peak/wake_breakdown.h"
 
 namespace wakedb::bench {
 
@@ -38,6 +39,7 @@ struct PeakWindow {
   uint64_t unknown_write_count = 0;
   // Wakes whose first attempt reported no store request.
   uint64_t warm_wake_count = 0;
+  std::vector<WakeSample> wake_samples;
 
   // Rounds the latency up by at most 1.6% or 16 microseconds, which keeps result files small.
   void RecordOutcome(PeakClass peak_class, Outcome outcome);
@@ -47,7 +49,7 @@ struct PeakWindow {
   }
 
   WAKEDB_FIELDS(classes, cached_commits, read_count, cache_hit_count, replica_read_count,
-                unknown_write_count, warm_wake_count)
+                unknown_write_count, warm_wake_count, wake_samples)
 };
 
 // The nodes' counters whose rates the report has, by column.
@@ -83,7 +85,7 @@ struct ClusterSample {
 
 // What one or more generators measured. Windows start after the ramp.
 struct PeakResult {
-  static constexpr ObjectFormat kFormat = {"WKPR", 3};
+  static constexpr ObjectFormat kFormat = {"WKPR", 4};
 
   // The options that all generators must share, as JSON.
   std::string configuration;

@@ -73,6 +73,24 @@ Result<Report> MergeWithFirstGenerator(const PeakResult& other, bool allows_fail
   return BuildPeakReport(total, {.allows_failures = allows_failures});
 }
 
+TEST(PeakReportTest, AttributesTheTimeOfTypicalAndSlowWakes) {
+  ServerTiming timing;
+  timing.AddHeader("total;dur=90, cpu;dur=3, wake;dur=20, pages;dur=5, commit;dur=60");
+  PeakResult result = CreateResult(1);
+  std::vector<WakeSample>& samples = result.windows[0].wake_samples;
+  samples.assign(2, {{"node a"}, 100, 1, 1, timing});
+  samples.resize(4, {{"node a"}, 30});
+  samples.resize(200, {{"node b"}, 30});
+  auto report = MergeWithFirstGenerator(result);
+  ASSERT_TRUE(report);
+  EXPECT_NEAR(report->sections["wake_time"]["up_to_p90"]["ms"].get<double>(), 30, 1e-6);
+  EXPECT_EQ(report->sections["wake_time"]["from_p99"], Json::parse(R"({
+      "ms": 100, "generator": 1, "network_and_retries": 9, "open": 20, "pages": 5, "cpu": 3,
+      "commit": 60, "other_in_node": 2, "rounds": 0, "retried_percent": 100})"));
+  EXPECT_EQ(report->sections["slowest_wakes"],
+            Json::parse(R"({"node a": {"percent_of_slowest": 100, "percent_of_all": 2}})"));
+}
+
 TEST(PeakReportTest, CombinesGenerators) {
   auto report = MergeWithFirstGenerator(CreateResult(1));
   ASSERT_TRUE(report);

@@ -122,7 +122,8 @@ TEST_F(HranaHttpTest, ReportsTokensAndTiming) {
         200);
     extra_headers = {{"Wakedb-Min-Token", second_token}};
     EXPECT_THAT(GetHeader(ExecuteSql("SELECT * FROM t"), "Server-Timing"),
-                MatchesRegex("wake;dur=[0-9.]+, pages;dur=[0-9.]+, commit;dur=[0-9.]+, "
+                MatchesRegex("total;dur=[0-9.]+, cpu;dur=[0-9.]+, "
+                             "wake;dur=[0-9.]+, pages;dur=[0-9.]+, commit;dur=[0-9.]+, "
                              "rounds;desc=[0-9]+, gets;desc=[1-9][0-9]*, cross-region;desc=0"));
     CommitToken future_token = CommitToken::ParseText(second_token).value();
     ++future_token.lsn;

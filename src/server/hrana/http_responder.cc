@@ -38,15 +38,16 @@ void RequestStopAfter(Duration delay, const std::stop_source& stop_source) {
 }
 
 // Returns an empty string if the request waited for no wake, store request or other region.
-std::string FormatServerTiming(const QueryTiming& timing) {
+std::string FormatServerTiming(const QueryTiming& timing, TimePoint arrival_time) {
   if (timing.wake_time + timing.page_wait_time + timing.commit_wait_time == Duration::zero() &&
       timing.store_request_count + timing.store_round_count + timing.cross_region_round_count ==
           0) {
     return {};
   }
   return fmt::format(
-      "wake;dur={:.3f}, pages;dur={:.3f}, commit;dur={:.3f}, rounds;desc={}, gets;desc={}, "
-      "cross-region;desc={}",
+      "total;dur={:.3f}, cpu;dur={:.3f}, wake;dur={:.3f}, pages;dur={:.3f}, commit;dur={:.3f}, "
+      "rounds;desc={}, gets;desc={}, cross-region;desc={}",
+      ToMilliseconds(GetTime() - arrival_time), ToMilliseconds(timing.cpu_time),
       ToMilliseconds(timing.wake_time), ToMilliseconds(timing.page_wait_time),
       ToMilliseconds(timing.commit_wait_time), timing.store_round_count, timing.store_request_count,
       timing.cross_region_round_count);
@@ -59,7 +60,8 @@ auto HttpResponder::CallWithHeaders(Send send) const {
   if (!response_ || !response_->HasToken()) return send(std::span(&kJsonContentType, 1));
   const std::string token = response_->token.ToString();
   const std::string served_by = FormatServedBy(*response_);
-  const std::string timing = FormatServerTiming(response_->timing);
+  const std::string timing =
+      FormatServerTiming(response_->timing, exchange_.GetRequest().arrival_time);
   const HttpHeaderView headers[] = {kJsonContentType,
                                     {kCommitTokenHeader, token},
                                     {"Wakedb-Served-By", served_by},
