@@ -44,7 +44,8 @@ class LayeredStorageEngine final : public StorageEngine {
                                          snapshot, source);
         packs->AttachDisk(disk);
       }
-      if (source) source->BeginVisit({database_id, policy, snapshot, disk && disk->IsLocal()});
+      if (source)
+        source->BeginVisit({database_id, policy, snapshot, disk && disk->IsLocal(), &store});
     }
     if (packs) packs->StartFetches(store);
     return CreateLayeredPageStore(resources_, store, database_id, std::move(base), std::move(packs),

@@ -136,6 +136,19 @@ TEST(DiskCacheTest, CopiesAReturningDatabaseWhichThenNeedsNoRequest) {
   });
 }
 
+TEST(CopyPolicyTest, OnlyALargeDatabaseInAnotherRegionPaysForItsTransfer) {
+  const auto compute_price = [](size_t layer_count, bool is_store_remote) {
+    StoredSnapshot snapshot;
+    snapshot.layers.resize(layer_count, {.size_bytes = 64 * kMiB});
+    return ComputeChunkPrice(snapshot, is_store_remote);
+  };
+  EXPECT_EQ(compute_price(300, false), 1);
+  EXPECT_EQ(compute_price(0, true), 1);
+  EXPECT_EQ(compute_price(2, true), 1);
+  EXPECT_EQ(compute_price(4, true), 64);
+  EXPECT_EQ(compute_price(300, true), 127);
+}
+
 TEST(DiskCacheTest, ReadsAHitInTheCallersFiberEvenAfterItsDeadline) {
   RunWithNode(kGiB, [](CachingNode& node) {
     StoredDatabase database;

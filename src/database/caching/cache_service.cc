@@ -44,6 +44,8 @@ CacheService::CacheService(const NodeContext& node, Catalog& catalog)
 
 void CacheService::StartService() {
   node_.storage.SetBlockSourceFactory(std::bind_front(&CacheService::CreateSource, this));
+  if (DiskCache* const disk = node_.storage.GetDiskCache())
+    disk->SetLocalStore(node_.stores.GetStore(node_.GetLocalNode().region));
   node_.peers.SetCallHandler(
       PeerMethod::kAccessCache,
       [this](std::string_view message, const ByteSink&) -> Result<std::string> {

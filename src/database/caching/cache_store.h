@@ -33,6 +33,9 @@ class CacheStore {
 
   CacheBucket& GetBucket() { return bucket_; }
   SourceHealth& GetHealth() { return health_; }
+  bool IsRemote(const ObjectStore* store) const {
+    return store != &node_.stores.GetStore(node_.GetLocalNode().region);
+  }
   // Whether a database in use needs an update so that it does not expire.
   bool NeedsRenewal(const CacheDirectoryObject& directory) const;
 

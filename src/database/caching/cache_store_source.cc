@@ -95,6 +95,7 @@ class CacheStoreSource final : public BlockSource,
   void SetDirectory(CacheDirectoryObject directory) {
     directory_ = std::move(directory);
     missing_request_count_ = 0;
+    chunk_price_ = ComputeChunkPrice(*visit_->snapshot, store_.IsRemote(visit_->store));
     uint64_t total_bytes = 0;
     uint64_t stored_bytes = 0;
     for (const LayerInfo& layer : visit_->snapshot->layers) {
@@ -116,12 +117,12 @@ class CacheStoreSource final : public BlockSource,
     if (!has_directory_ || now - history_.first_use_time < kFirstVisitDuration) return;
     history_.misses.AddValue(1, now);
     has_new_misses_ = true;
-    if (IsCopyJustified(++miss_counts_[fingerprint], CountCopyRequests(layer))) {
+    if (IsCopyJustified(++miss_counts_[fingerprint], chunk_price_ * CountCopyRequests(layer))) {
       miss_counts_.erase(fingerprint);
       if (std::ranges::count(update_.missed_layers, fingerprint) == 0)
         update_.missed_layers.push_back(fingerprint);
     }
-    if (IsCopyJustified(history_.misses.GetValue(now), missing_request_count_)) {
+    if (IsCopyJustified(history_.misses.GetValue(now), chunk_price_ * missing_request_count_)) {
       history_.misses = {};
       update_.copies_all = true;
     }
@@ -188,6 +189,7 @@ class CacheStoreSource final : public BlockSource,
   CacheDirectoryObject directory_;
   // Both compare `directory_` with the snapshot of `visit_`.
   uint64_t missing_request_count_ = 0;
+  uint64_t chunk_price_ = 1;
   bool is_kept_whole_ = false;
 
   MissHistory history_;

@@ -31,6 +31,8 @@ class BlockSource {
     std::shared_ptr<const StoredSnapshot> snapshot;
     // Whether this node's disk has the database, so that few reads will follow.
     bool is_local = false;
+    // The bucket that has the layers.
+    const ObjectStore* store = nullptr;
   };
   // It must verify a checksum. A copy that fails is dropped.
   using BytesAcceptor = absl::FunctionRef<bool(std::string)>;

@@ -371,8 +371,8 @@ Result<size_t> CachedDatabase::SaveChanges() {
   return file_.SaveChanges([&] { return GetSummary(); }, has_new_summary);
 }
 
-// A copy is worth its GETs once the misses have cost as many. The misses of this awake period are
-// known for each layer, and the earlier ones only for the database.
+// The misses of this awake period are known for each layer, and the earlier ones only for the
+// database.
 std::optional<CachedDatabase::LayerCopy> CachedDatabase::SelectCopy() {
   std::unique_lock lock(mutex_);
   if (!snapshot_ || !file_.IsLoaded() || has_failed_copy_ || !IsReturning()) return std::nullopt;
@@ -391,8 +391,9 @@ std::optional<CachedDatabase::LayerCopy> CachedDatabase::SelectCopy() {
   lock.lock();
   const WallTime now = GetWallTime();
   const double miss_count = summary_.misses.GetValue(now);
+  const uint64_t chunk_price = ComputeChunkPrice(*inventory.snapshot, cache_->IsRemote(store_));
   std::optional<CacheRank> database_rank;
-  if (IsCopyJustified(miss_count, request_count))
+  if (IsCopyJustified(miss_count, chunk_price * request_count))
     database_rank = summary_.misses.GetRank(missing_bytes);
   if (summary_.is_pinned || is_local_ || is_offered_)
     database_rank = std::max(database_rank, std::optional(summary_.GetRank(missing_bytes)));
@@ -404,7 +405,7 @@ std::optional<CachedDatabase::LayerCopy> CachedDatabase::SelectCopy() {
     const auto entry = miss_counts_.find(layer.fingerprint);
     const double own_count = entry == miss_counts_.end() ? 0 : entry->second;
     std::optional<CacheRank> rank = database_rank;
-    if (IsCopyJustified(own_count, CountCopyRequests(*layer.info))) {
+    if (IsCopyJustified(own_count, chunk_price * CountCopyRequests(*layer.info))) {
       DecayedCount count;
       count.AddValue(own_count, now);
       rank = std::max(rank, std::optional(count.GetRank(layer.info->size_bytes)));

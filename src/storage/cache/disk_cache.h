@@ -14,6 +14,8 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
  public:
   explicit DiskCache(const StorageOptions& options);
 
+  // Every other store is then in another region. Call it before any OpenDatabase().
+  void SetLocalStore(const ObjectStore& store) { local_store_ = &store; }
   // Lists the files, reads each header and starts the background fibers.
   // No database is found or opened before the listing, and nothing is written before the return.
   void StartCache();
@@ -46,6 +48,7 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
 
   // For CachedDatabase.
   CacheDirectory& GetDirectory() const { return *directory_; }
+  bool IsRemote(const ObjectStore* store) const { return local_store_ && store != local_store_; }
   WriteBudget& GetWriteBudget() { return write_budget_; }
   void ScheduleMaintenance(std::shared_ptr<CachedDatabase> database);
 
@@ -82,6 +85,7 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
   const uint64_t max_bytes_;
   const size_t max_database_count_;
   const size_t copy_concurrency_;
+  const ObjectStore* local_store_ = nullptr;
   WriteBudget write_budget_;
   std::atomic<bool> is_started_ = false;
   // Held from the selection of victims to their removal.
