@@ -145,6 +145,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [The wake storm on one node of 8 cores](headline.md)
 - [The full morning peak](full-peak.md)
 - [One region's peak with a kill and a pause](peak-failures.md)
+- [The whole peak from disks: where the time goes](whole-peak-on-disks.md)
 - [What the fixes of 0.3.0 cost together](cost-of-fixes.md)
 - [Releases 0.1.0, 0.2.0 and 0.3.0 compared](release-comparison.md)
 
