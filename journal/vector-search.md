@@ -63,7 +63,17 @@ It is not in the code: it would run in every page lookup, and its cost for other
 
 `regexp.c`, `series.c` and `uuid.c` come from SQLite's pinned source tree, and local libSQL has the same extensions. `regexp.c` simulates an NFA, so it is linear in the text.
 It returns -1, which is true, if it has no memory; a wrapper makes that an error. `uuid()` uses SQLite's generator, whose seed a concurrent transaction already records.
-All are registered in the image that instances copy, so opening a connection runs no more code.
+All are registered in the image that instances copy, so opening a connection runs no more code. The image's static data grew by 3 KB, to 93 KB.
+
+Medians of 7 in milliseconds, on shared cores at a load average of 60. wakedb's include an HTTP request.
+
+| Query | wakedb | Local libSQL |
+|---|---|---|
+| One call of each | 6.9 | 0.1 |
+| `generate_series` of 1,000,000 rows | 108 | 30 |
+| 200,000 calls of `uuid()` | 72 | 34 |
+| `REGEXP` on 200,000 UUIDs | 119; 175 in one cold run | 49 |
+| `^(a+\|a*a)+$` on 10,000 and 1,000,000 characters | 4.3, 89 | 1.0, 77 |
 
 Release 0.1.0 imported indexes on unknown functions, which queries have ignored. Defining `regexp` would have made them trust the entries of another implementation.
 So these functions count as [math functions](math-functions.md): such an index is compared with its table after an import and after the upgrade to level 4, and ignored below it.
