@@ -8,8 +8,9 @@
 #include "cli/client/node_client.h"
 #include "cli/client/terminal_output.h"
 #include "cli/commands.h"
-#include "cli/settings.h"
+#include "cli/database_flags.h"
 #include "runtime/runtime.h"
+#include "storage/usage.h"
 
 namespace wakedb {
 namespace {
@@ -22,9 +23,9 @@ constexpr std::string_view kDatabasesPath = "/admin/v1/databases";
 struct DbOptions {
   std::string name;
   std::string region;
-  std::string max_size;
-  std::optional<std::string> cache_policy;
-  std::optional<std::string> transaction_mode;
+  Json settings = Json::object();
+  Json selector = Json::object();
+  std::optional<std::string> month;
   std::string source_name;
   // Optional, so that an empty value is an error and not a fork of the current state.
   std::optional<std::string> commit_token;
@@ -46,17 +47,9 @@ struct DbOptions {
   }
 };
 
-Result<Json> MakeSettings(const DbOptions& options) {
-  Json settings = Json::object();
+Json MakeSettings(const DbOptions& options) {
+  Json settings = options.settings;
   if (!options.region.empty()) settings["primary_region"] = options.region;
-  if (!options.max_size.empty()) {
-    uint64_t size = 0;
-    RETURN_IF_ERROR(
-        ApplySetting(BindSetting("max_size", size, ""), {&options.max_size, 1}, "--max-size"));
-    settings["max_size_bytes"] = size;
-  }
-  if (options.cache_policy) settings["cache_policy"] = *options.cache_policy;
-  if (options.transaction_mode) settings["transaction_mode"] = *options.transaction_mode;
   return settings;
 }
 
@@ -74,7 +67,7 @@ Json MakeSelection(const DbOptions& options) {
 }
 
 Result<Json> CreateDatabase(NodeClient& client, const DbOptions& options) {
-  ASSIGN_OR_RETURN(Json body, MakeSettings(options));
+  Json body = MakeSettings(options);
   if (!options.source_name.empty()) {
     body["fork_from"] = MakeSelection(options);
     body["fork_from"]["database"] = options.source_name;
@@ -83,9 +76,14 @@ Result<Json> CreateDatabase(NodeClient& client, const DbOptions& options) {
 }
 
 Result<Json> ListDatabases(NodeClient& client, const DbOptions& options) {
-  const std::string filter =
-      options.region.empty() ? "" : "&region=" + EncodePercent(options.region);
+  ASSIGN_OR_RETURN(const std::string filter, FormatSelectorQuery(options.selector));
   return client.ListAllPages(fmt::format("{}?limit=1000{}", kDatabasesPath, filter), "databases");
+}
+
+Result<Json> ListMonthlyUsage(NodeClient& client, const DbOptions& options) {
+  ASSIGN_OR_RETURN(std::string filter, FormatSelectorQuery(options.selector));
+  if (options.month) filter += "&month=" + EncodePercent(*options.month);
+  return client.ListAllPages("/admin/v1/monthly-usage?limit=1000" + filter, "databases");
 }
 
 Result<Json> ListDeletedDatabases(NodeClient& client, const DbOptions& options) {
@@ -98,12 +96,8 @@ Result<Json> ShowDatabase(NodeClient& client, const DbOptions& options) {
 }
 
 Result<Json> ImportDatabase(NodeClient& client, const DbOptions& options) {
-  ASSIGN_OR_RETURN(const Json settings, MakeSettings(options));
-  std::string query;
-  for (const auto& [name, value] : settings.items()) {
-    query +=
-        fmt::format("{}{}={}", query.empty() ? '?' : '&', name, EncodePercent(FormatScalar(value)));
-  }
+  const Json settings = MakeSettings(options);
+  const std::string query = settings.empty() ? "" : "?settings=" + EncodePercent(settings.dump());
   // Loading a dump can take minutes, so first check the URL, the token and the name.
   Result<Json> existing = ShowDatabase(client, options);
   if (existing)
@@ -184,11 +178,9 @@ Result<Json> MoveDatabase(NodeClient& client, const DbOptions& options) {
 }
 
 Result<Json> UpdateDatabase(NodeClient& client, const DbOptions& options) {
-  ASSIGN_OR_RETURN(const Json settings, MakeSettings(options));
-  if (settings.empty())
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "give --max-size, --cache-policy or --transaction-mode");
-  return client.SendJson("PATCH", options.MakeTarget(), settings);
+  if (options.settings.empty())
+    return MakeError(ErrorCode::kInvalidArgument, "give --max-size or another setting of --help");
+  return client.SendJson("PATCH", options.MakeTarget(), options.settings);
 }
 
 Result<Json> VerifyDatabase(NodeClient& client, const DbOptions& options) {
@@ -273,10 +265,22 @@ std::string FormatListing(const Json& databases) {
   return FormatObjects(databases, {"name", "state", "primary_region", "owner", "size_bytes"});
 }
 
+std::string FormatMonthlyUsage(Json databases) {
+  std::vector<std::string> field_names = {"name", "deleted_at"};
+  for (const auto& [name, counter] : kUsageCounters) field_names.emplace_back(name);
+  for (Json& database : databases) {
+    // It is null for a damaged one.
+    Json usage = database.at("usage");
+    for (const auto& [name, counter] : kUsageCounters) database[name] = usage[name];
+  }
+  return FormatObjects(databases, field_names);
+}
+
 std::string FormatStatus(const Json& status) {
   std::vector<TableRow> rows;
   for (const auto& [name, value] : status.items()) {
-    if (!value.is_structured()) rows.push_back({FormatLabel(name), FormatField(name, value)});
+    if (name != "usage" && name != "replicas")
+      rows.push_back({FormatLabel(name), FormatField(name, value)});
   }
   for (const Json usage = status.value("usage", Json()); const auto& [name, value] : usage.items())
     rows.push_back({FormatLabel(name), FormatField(name, value)});
@@ -385,8 +389,9 @@ void AddDbCommand(CLI::App& app) {
   };
   auto* const create = add_command("create", "Create an empty database.", CreateDatabase,
                                    MakeSummaryFormatter("Created"));
-  add_command("list", "List all databases.", ListDatabases, FormatListing)
-      ->add_option("--region", options->region, "List only those with this primary region.");
+  auto* const list = add_command("list", "List the databases.", ListDatabases, FormatListing);
+  auto* const usage = add_command("usage", "List a month's usage, also of deleted databases.",
+                                  ListMonthlyUsage, FormatMonthlyUsage);
   auto* const show =
       add_command("show", "Show a database without waking it.", ShowDatabase, FormatStatus);
   auto* const fork = add_command("fork", "Create a copy-on-write copy of a database.",
@@ -429,13 +434,10 @@ void AddDbCommand(CLI::App& app) {
     AddNameArgument(*command, "name", options->name, "Name of the new database.");
     command->add_option("--region", options->region, "Primary region.");
   }
-  for (CLI::App* command : {create, fork, upload, update}) {
-    command->add_option("--max-size", options->max_size, "Size limit, such as 10GiB.");
-    AddOptionalText(*command, "--cache-policy", options->cache_policy,
-                    "Whether disks cache it: auto, always or never.");
-    AddOptionalText(*command, "--transaction-mode", options->transaction_mode,
-                    "How interactive transactions run: locking or concurrent.");
-  }
+  for (CLI::App* command : {create, fork, upload, update})
+    AddSettingFlags(*command, options->settings);
+  for (CLI::App* command : {list, usage}) AddSelectorFlags(*command, options->selector);
+  AddOptionalText(*usage, "--month", options->month, "Such as 2030-01, in UTC. Default: this one.");
   for (CLI::App* command : {fork, undelete, restore}) {
     CLI::Option* const token = AddOptionalText(*command, "--token", options->commit_token,
                                                "Use the state at this commit token.");

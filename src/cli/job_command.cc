@@ -4,6 +4,7 @@
 #include "cli/client/node_client.h"
 #include "cli/client/terminal_output.h"
 #include "cli/commands.h"
+#include "cli/database_flags.h"
 #include "http/url.h"
 #include "runtime/runtime.h"
 
@@ -122,12 +123,6 @@ Status StartJob(NodeClient& client, const std::string& kind, const JobOptions& o
                              : WaitForJob(client, job, /*stops_at_purges=*/true, options);
 }
 
-void AddFieldOption(CLI::App& command, const char* flag, Json& object, const char* field,
-                    const char* description) {
-  command.add_option_function<std::string>(
-      flag, [&object, field](const std::string& text) { object[field] = text; }, description);
-}
-
 }  // namespace
 
 void AddJobCommand(CLI::App& app) {
@@ -147,10 +142,9 @@ void AddJobCommand(CLI::App& app) {
         add_command(kind, description, [kind](NodeClient& client, const JobOptions& given) {
           return StartJob(client, kind, given);
         });
-    AddFieldOption(*command, "--prefix", options->selector, "prefix", "Select by name.");
-    AddFieldOption(*command, "--region", options->selector, "region", "Select by primary region.");
+    AddSelectorFlags(*command, options->selector);
     command->add_option("--concurrency", options->concurrency,
-                        "Databases at once. 0 means 4 for each node.");
+                        "Databases at once. 0 means 32 for each node.");
     command->add_flag("--dry-run", options->is_dry_run, "Only list the selected databases.");
     command->add_flag("--detach", options->is_detached, "Do not wait for the job.");
     return command;
@@ -168,16 +162,11 @@ void AddJobCommand(CLI::App& app) {
   show->add_flag("--wait", options->waits, "First wait until it has ended.");
   migrate->add_option("name", options->migration_name, "Name of the migration.")->required();
   migrate->add_option("file", options->file_path, "Its SQL.")->required()->check(CLI::ExistingFile);
-  AddFieldOption(*patch, "--move-to", options->settings, "primary_region", "New primary region.");
-  AddFieldOption(*patch, "--cache-policy", options->settings, "cache_policy",
-                 "Whether disks cache them: auto, always or never.");
-  AddFieldOption(*patch, "--transaction-mode", options->settings, "transaction_mode",
-                 "How interactive transactions run: locking or concurrent.");
-  patch
-      ->add_option_function<uint64_t>(
-          "--max-size", [options](uint64_t size) { options->settings["max_size_bytes"] = size; },
-          "Size limit, such as 10GiB.")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
+  patch->add_option_function<std::string>(
+      "--move-to",
+      [options](const std::string& region) { options->settings["primary_region"] = region; },
+      "New primary region.");
+  AddSettingFlags(*patch, options->settings, "--set-label");
   for (CLI::App* command : {remove, purge})
     command->add_flag("-y,--yes", options->is_confirmed, "Confirm it.");
 }

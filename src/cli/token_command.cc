@@ -21,6 +21,7 @@ struct CreateOptions {
   bool covers_all_databases = false;
   bool is_read_only = false;
   bool is_admin = false;
+  std::optional<std::string> admin_prefix;
   std::string lifetime = "720h";
   std::optional<uint64_t> max_staleness_ms;
 };
@@ -82,6 +83,10 @@ Status CreateToken(const CreateOptions& options) {
     claims["p"][level]["ns"] = options.database_names;
   }
   if (options.is_admin) claims["admin"] = true;
+  if (options.admin_prefix) {
+    RETURN_IF_ERROR(ValidateName("prefix", *options.admin_prefix));
+    claims["admin"] = {{"prefix", *options.admin_prefix}};
+  }
   if (options.max_staleness_ms) claims["max_staleness_ms"] = *options.max_staleness_ms;
   if (options.lifetime != "never") {
     Duration lifetime{};
@@ -137,7 +142,13 @@ void AddTokenCommand(CLI::App& app) {
       create.add_flag("--admin", creation->is_admin, "Allow the administration API.");
   create.add_flag("--read-only", creation->is_read_only, "Reject SQL that writes.")
       ->excludes(admin);
-  admin->excludes(database);  // Administration cannot be limited to some databases.
+  admin->excludes(database);  // It would not limit the administration.
+  create
+      .add_option_function<std::string>(
+          "--prefix", [creation](const std::string& text) { creation->admin_prefix = text; },
+          "Limit --admin to the names that start with this.")
+      ->needs(admin)
+      ->excludes("--all-databases");
   create.add_option("--expires-in", creation->lifetime,
                     "A duration such as 15m or 24h, or \"never\".");
   create

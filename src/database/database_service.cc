@@ -8,6 +8,7 @@
 #include "database/collection/collector.h"
 #include "database/failover/region_failover.h"
 #include "database/failover/resignation_monitor.h"
+#include "database/jobs/expiration.h"
 #include "database/jobs/job_reconciler.h"
 #include "database/memory_controller.h"
 #include "database/purge/cache_sweeper.h"
@@ -74,6 +75,10 @@ class NodeDatabaseService final : public DatabaseService {
                                [this](std::string_view message, const ByteSink&) {
                                  return fleet_jobs_.HandlePeerRequest(message);
                                });
+    node_.peers.SetCallHandler(PeerMethod::kScanDatabases,
+                               [this](std::string_view message, const ByteSink&) {
+                                 return listings_.HandlePeerRequest(message);
+                               });
     node_.peers.SetChannelHandler([this](std::shared_ptr<PeerChannel> channel) {
       ServeReplicationChannel(node_, primaries_, std::move(channel));
     });
@@ -91,7 +96,11 @@ class NodeDatabaseService final : public DatabaseService {
           request_relocation(name, manifest);
           if (manifest.cache_policy == DatabaseCachePolicy::kAlways)
             caches_.ApplyPolicy(name, manifest);
+          // The request that set the time may have failed before its marker.
+          if (manifest.policy.expiry_time <= GetWallTime())
+            std::ignore = ScheduleExpiration(node_, name, manifest);
         });
+    SpawnFiber([this] { RunExpirations(fleet_jobs_.GetServices()); }, {WorkClass::kBackground});
     SpawnFiberOnAnyWorker(
         [this] {
           RunJobReconciler(node_, std::bind_front(&NodeDatabaseService::RunJobStep, this));
@@ -99,7 +108,7 @@ class NodeDatabaseService final : public DatabaseService {
         {WorkClass::kBackground});
     StartLoadBalancer(node_, primaries_, wake_assignments_, replicas_, router_.GetReadSpreader(),
                       std::bind_front(&RegionFailover::SetSpareCapacity, &failover_));
-    StartDiskCache(node_, streams_);
+    StartDiskCache(node_, catalog_, streams_);
     return {};
   }
 
@@ -154,6 +163,7 @@ class NodeDatabaseService final : public DatabaseService {
       router_.ExpireBindings();
       primaries_.RunMaintenance(trims_memory);
       relocations_.RunMaintenance();
+      listings_.DropExpiredPages();
       takeovers_.EvictUnusedStreams();
       replicas_.RunMaintenance(trims_memory);
     }
@@ -184,10 +194,11 @@ class NodeDatabaseService final : public DatabaseService {
                               return administration_->BindConditions(std::move(conditions));
                             },
                             [this](const std::string& name) { return OpenSession(name); }}};
+  ListingService listings_{node_, catalog_};
   UsageSampler usage_sampler_{node_, primaries_, replicas_};
   const std::unique_ptr<Administration> administration_ =
       CreateClusterAdministration({node_, catalog_, control_, relocations_, usage_sampler_,
-                                   restores_, purges_, fleet_jobs_, caches_});
+                                   restores_, purges_, fleet_jobs_, caches_, listings_});
 };
 
 }  // namespace

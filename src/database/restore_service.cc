@@ -106,6 +106,8 @@ Result<std::string> RestoreService::HandlePeerRequest(std::string_view message,
 
 Result<RestoreReport> RestoreService::CommitRestore(Primary& primary, const ForkSource& target,
                                                     const std::stop_token& stop_token) {
+  if (primary.GetPolicy().is_read_only)
+    return MakeError(ErrorCode::kInvalidArgument, "database {} is read_only", primary.GetName());
   const std::shared_ptr<void> activity = primary.BeginActivity();
   if (!activity) return MakeNotOwnerError(primary);
   primary.RecordUse(GetTime());

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/decimal.h"
+#include "database/common/monthly_usage.h"
 #include "http/url.h"
 #include "runtime/sync.h"
 #include "server/admin_json.h"
@@ -20,14 +21,37 @@ constexpr size_t kMaxJobBodySize = 256 * kKiB;
 constexpr uint64_t kDefaultListLimit = 100;
 constexpr uint64_t kMaxListLimit = 1000;
 
+// Every name on which the job acts starts with it.
+const std::string& GetNamePrefix(const Job& job) {
+  const auto* const purge = std::get_if<PurgeTask>(&job.task);
+  return purge ? purge->target.name : std::get<FleetTask>(job.task).request.selector.prefix;
+}
+
 struct AdminRequest {
   HttpExchange& exchange;
   Administration& administration;
   Membership& membership;
   const Authenticator& authenticator;
+  // The token is limited to the names that start with it.
+  const std::string& name_prefix;
   std::string database_name;
   JobId job_id;
   QueryParameters parameters;
+
+  // Call it for each name or prefix in the request.
+  Status CheckName(std::string_view name) const {
+    if (name.starts_with(name_prefix)) return {};
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "the token is limited to names with the prefix {}, which {} lacks",
+                     QuoteExcerpt(name_prefix), QuoteExcerpt(name));
+  }
+
+  // Fails as for an unknown id if the job can act outside the token's prefix.
+  Result<Job> FindJob() const {
+    ASSIGN_OR_RETURN(Job job, administration.InspectJob(job_id));
+    if (CheckName(GetNamePrefix(job))) return job;
+    return MakeError(ErrorCode::kNotFound, "job {} does not exist", job_id.ToString());
+  }
 
   std::optional<std::string> FindParameter(std::string_view name) const {
     const auto entry = parameters.find(name);
@@ -79,26 +103,53 @@ struct AdminRequest {
 };
 
 Status ListNodes(const AdminRequest& request) {
+  if (!request.name_prefix.empty())
+    return MakeError(ErrorCode::kPermissionDenied, "a token with a prefix cannot list the nodes");
   SendJsonResponse(request.exchange, 200, FormatNodeListing(request.membership.ListNodes()));
   return {};
 }
 
 Status SampleUsage(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const auto seconds, request.FindIntegerParameter("seconds", /*max_value=*/20));
-  const UsageSample sample =
+  UsageSample sample =
       request.administration.SampleUsage(std::chrono::seconds(seconds.value_or(2)));
+  std::erase_if(sample.usage_by_database,
+                [&](const auto& entry) { return !request.CheckName(entry.first); });
   SendJsonResponse(request.exchange, 200, FormatUsageSample(sample));
   return {};
 }
 
-Status ListDatabases(const AdminRequest& request) {
+Status SendListing(const AdminRequest& request, std::optional<uint32_t> month_index) {
   ASSIGN_OR_RETURN(const auto limit, request.FindIntegerParameter("limit", kMaxListLimit));
-  ASSIGN_OR_RETURN(const DatabaseListing listing, request.administration.ListRegionDatabases(
-                                                      request.FindParameter("region").value_or(""),
-                                                      request.FindParameter("cursor").value_or(""),
-                                                      limit.value_or(kDefaultListLimit)));
-  SendJsonResponse(request.exchange, 200, FormatDatabaseListing(listing));
+  ListingFilter filter{
+      {request.FindParameter("prefix").value_or(""), request.FindParameter("region").value_or("")},
+      month_index};
+  DatabaseSelector& selector = filter.selector;
+  if (request.name_prefix.starts_with(selector.prefix)) selector.prefix = request.name_prefix;
+  RETURN_IF_ERROR(request.CheckName(selector.prefix));
+  if (const std::optional<std::string> label = request.FindParameter("label")) {
+    const size_t separator = label->find(':');
+    if (separator == std::string::npos) {
+      return MakeError(ErrorCode::kInvalidArgument, "label must have the form KEY:VALUE, got {}",
+                       QuoteExcerpt(*label));
+    }
+    selector.labels = {{label->substr(0, separator), label->substr(separator + 1)}};
+  }
+  ASSIGN_OR_RETURN(
+      const DatabaseListing listing,
+      request.administration.ListMatchingDatabases(
+          filter, request.FindParameter("cursor").value_or(""), limit.value_or(kDefaultListLimit)));
+  SendJsonResponse(request.exchange, 200, FormatDatabaseListing(listing, filter));
   return {};
+}
+
+Status ListDatabases(const AdminRequest& request) { return SendListing(request, std::nullopt); }
+
+Status ListMonthlyUsage(const AdminRequest& request) {
+  const std::optional<std::string> month = request.FindParameter("month");
+  ASSIGN_OR_RETURN(const uint32_t month_index,
+                   month ? ParseMonth(*month) : Result<uint32_t>(GetMonthIndex(GetWallTime())));
+  return SendListing(request, month_index);
 }
 
 Status InspectDatabase(const AdminRequest& request) {
@@ -110,6 +161,7 @@ Status CreateDatabase(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
   ASSIGN_OR_RETURN(const CreateDatabaseRequest parsed, ParseCreateBody(body));
   const auto& [settings, source] = parsed;
+  if (source) RETURN_IF_ERROR(request.CheckName(source->database_name));
   return request.SendDatabaseStatus(
       201, source ? request.administration.ForkDatabase(request.database_name, *source, settings)
                   : request.administration.CreateDatabase(request.database_name, settings));
@@ -144,22 +196,36 @@ Status DeleteDatabase(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const auto database_id, ParseDatabaseId(request.FindParameter("id")));
   const auto administration = request.BindClient(database_id);
   std::optional<std::vector<Job>> jobs;
-  if (purges) {
+  const auto delete_database = [&]() -> Status {
+    if (!purges) return administration->DeleteDatabase(request.database_name);
     ASSIGN_OR_RETURN(jobs, administration->DeleteAndPurgeDatabase(request.database_name));
-  } else {
-    RETURN_IF_ERROR(administration->DeleteDatabase(request.database_name));
+    return {};
+  };
+  const Status deleted = delete_database();
+  if (deleted.HasError(ErrorCode::kAlreadyExists)) {
+    std::string body;
+    AppendJsonError(body, "DELETE_PROTECTED", deleted.error().message);
+    SendJsonResponse(request.exchange, 409, body);
+    return {};
   }
+  RETURN_IF_ERROR(deleted);
   request.SendRevocationReport(std::nullopt, jobs);
   return {};
 }
 
 Status ListDeletedDatabases(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const auto limit, request.FindIntegerParameter("limit", kMaxListLimit));
+  const std::string name = request.FindParameter("name").value_or("");
+  if (!name.empty()) RETURN_IF_ERROR(request.CheckName(name));
+  // A cursor is "<name>/<id>", so the names with the prefix follow the prefix itself.
+  const std::string cursor =
+      std::max(request.FindParameter("cursor").value_or(""), request.name_prefix);
   ASSIGN_OR_RETURN(
-      const DeletedDatabaseListing listing,
-      request.administration.ListDeletedDatabases(request.FindParameter("name").value_or(""),
-                                                  request.FindParameter("cursor").value_or(""),
-                                                  limit.value_or(kDefaultListLimit)));
+      DeletedDatabaseListing listing,
+      request.administration.ListDeletedDatabases(name, cursor, limit.value_or(kDefaultListLimit)));
+  std::erase_if(listing.databases,
+                [&](const auto& status) { return !request.CheckName(status.name); });
+  if (listing.next_cursor && !request.CheckName(*listing.next_cursor)) listing.next_cursor.reset();
   SendJsonResponse(request.exchange, 200, FormatDeletedDatabaseListing(listing));
   return {};
 }
@@ -167,6 +233,7 @@ Status ListDeletedDatabases(const AdminRequest& request) {
 Status UndeleteDatabase(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
   ASSIGN_OR_RETURN(const UndeleteRequest parsed, ParseUndeleteBody(request.database_name, body));
+  if (parsed.new_name) RETURN_IF_ERROR(request.CheckName(*parsed.new_name));
   return request.SendDatabaseStatus(201, request.BindClient()->UndeleteDatabase(parsed));
 }
 
@@ -181,9 +248,11 @@ Status PurgeDeletedDatabases(const AdminRequest& request) {
 
 Status ListJobs(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const auto limit, request.FindIntegerParameter("limit", kMaxListLimit));
-  ASSIGN_OR_RETURN(const JobListing listing,
+  ASSIGN_OR_RETURN(JobListing listing,
                    request.administration.ListJobs(request.FindParameter("cursor").value_or(""),
                                                    limit.value_or(kDefaultListLimit)));
+  std::erase_if(listing.jobs,
+                [&](const Job& job) { return !request.CheckName(GetNamePrefix(job)); });
   SendJsonResponse(request.exchange, 200, FormatJobListing(listing));
   return {};
 }
@@ -191,6 +260,7 @@ Status ListJobs(const AdminRequest& request) {
 Status StartJob(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxJobBodySize));
   ASSIGN_OR_RETURN(const FleetJobRequest parsed, ParseJobBody(body));
+  RETURN_IF_ERROR(request.CheckName(parsed.selector.prefix));
   ASSIGN_OR_RETURN(const Job job, request.BindClient()->StartJob(parsed));
   SendJsonResponse(request.exchange, 201, FormatJob(job));
   return {};
@@ -198,13 +268,14 @@ Status StartJob(const AdminRequest& request) {
 
 Status CancelJob(const AdminRequest& request) {
   RETURN_IF_ERROR(request.ReadEmptyBody());
+  RETURN_IF_ERROR(request.FindJob());
   ASSIGN_OR_RETURN(const Job job, request.administration.CancelJob(request.job_id));
   SendJsonResponse(request.exchange, 200, FormatJob(job));
   return {};
 }
 
 Status InspectJob(const AdminRequest& request) {
-  ASSIGN_OR_RETURN(const Job job, request.administration.InspectJob(request.job_id));
+  ASSIGN_OR_RETURN(const Job job, request.FindJob());
   SendJsonResponse(request.exchange, 200, FormatJob(job));
   return {};
 }
@@ -218,13 +289,7 @@ Status SleepDatabase(const AdminRequest& request) {
 }
 
 Status ImportDatabase(const AdminRequest& request) {
-  DatabaseSettings settings{.primary_region = request.FindParameter("primary_region")};
-  if (settings.primary_region) RETURN_IF_ERROR(ValidateName("region", *settings.primary_region));
-  ASSIGN_OR_RETURN(settings.max_size_bytes,
-                   request.FindIntegerParameter("max_size_bytes", UINT64_MAX));
-  ASSIGN_OR_RETURN(settings.cache_policy, ParseCachePolicy(request.FindParameter("cache_policy")));
-  ASSIGN_OR_RETURN(settings.transaction_mode,
-                   ParseTransactionMode(request.FindParameter("transaction_mode")));
+  ASSIGN_OR_RETURN(const DatabaseSettings settings, ParseImportParameters(request.parameters));
   const ByteSource file = [&](std::span<char> buffer) {
     return request.exchange.ReadBodyChunk(buffer);
   };
@@ -288,13 +353,17 @@ struct Route {
   // "*" stands for the database name or job id.
   std::string_view pattern;
   Status (*handler)(const AdminRequest&);
-  std::array<std::string_view, 4> parameter_names;
+  std::array<std::string_view, 6> parameter_names;
 };
 
 constexpr Route kRoutes[] = {
     {"GET", "nodes", ListNodes},
     {"GET", "usage", SampleUsage, {"seconds"}},
-    {"GET", "databases", ListDatabases, {"region", "cursor", "limit"}},
+    {"GET", "databases", ListDatabases, {"prefix", "region", "label", "cursor", "limit"}},
+    {"GET",
+     "monthly-usage",
+     ListMonthlyUsage,
+     {"month", "prefix", "region", "label", "cursor", "limit"}},
     {"GET", "databases/*", InspectDatabase},
     {"PUT", "databases/*", CreateDatabase},
     {"PATCH", "databases/*", UpdateDatabase},
@@ -308,7 +377,7 @@ constexpr Route kRoutes[] = {
     {"POST",
      "databases/*/import",
      ImportDatabase,
-     {"primary_region", "max_size_bytes", "cache_policy", "transaction_mode"}},
+     {"primary_region", "max_size_bytes", "cache_policy", "transaction_mode", "settings"}},
     {"GET", "databases/*/export", ExportDatabase, {"raw"}},
     {"POST", "databases/*/verify", VerifyDatabase, {"history"}},
     {"GET", "jobs", ListJobs, {"cursor", "limit"}},
@@ -339,15 +408,16 @@ Status CallHandler(const Route& route, AdminRequest& request) {
 
 Status HandleAdminRequest(HttpExchange& exchange, std::string_view path,
                           Administration& administration, Membership& membership,
-                          const Authenticator& authenticator) {
+                          const Authenticator& authenticator, const std::string& name_prefix) {
   constexpr std::string_view kPrefix = "databases/";
   constexpr std::string_view kJobPrefix = "jobs/";
-  AdminRequest request{exchange, administration, membership, authenticator};
+  AdminRequest request{exchange, administration, membership, authenticator, name_prefix};
   std::string pattern(path);
   if (path.starts_with(kPrefix)) {
     path.remove_prefix(kPrefix.size());
     request.database_name = path.substr(0, path.find('/'));
     RETURN_IF_ERROR(ValidateName("database", request.database_name));
+    RETURN_IF_ERROR(request.CheckName(request.database_name));
     pattern.replace(kPrefix.size(), request.database_name.size(), "*");
   } else if (path.starts_with(kJobPrefix)) {
     path.remove_prefix(kJobPrefix.size());

@@ -8,9 +8,9 @@
 namespace wakedb {
 
 // Serves an authorized request whose path is "/admin/v1/" followed by `path`. After an error, no
-// response has been sent.
+// response has been sent. The request may concern only the names that start with `name_prefix`.
 Status HandleAdminRequest(HttpExchange& exchange, std::string_view path,
                           Administration& administration, Membership& membership,
-                          const Authenticator& authenticator);
+                          const Authenticator& authenticator, const std::string& name_prefix);
 
 }  // namespace wakedb

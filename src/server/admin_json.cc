@@ -3,98 +3,16 @@
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
-#include "server/json_writer.h"
+#include "base/decimal.h"
+#include "database/common/monthly_usage.h"
+#include "runtime/time_slicer.h"
+#include "server/settings_json.h"
 
 namespace wakedb {
 namespace {
 
-using Json = nlohmann::json;
-using OrderedJson = nlohmann::ordered_json;
-using FieldNames = std::initializer_list<std::string_view>;
-
 constexpr std::string_view kJobKindNames[] = {"migrate", "patch", "delete", "purge"};
 static_assert(std::size(kJobKindNames) == std::to_underlying(FleetJobKind::kMaxValue) + 1);
-
-constexpr std::string_view kCachePolicyNames[] = {"auto", "always", "never"};
-static_assert(std::size(kCachePolicyNames) ==
-              std::to_underlying(DatabaseCachePolicy::kMaxValue) + 1);
-
-constexpr std::string_view kTransactionModeNames[] = {"locking", "concurrent"};
-static_assert(std::size(kTransactionModeNames) ==
-              std::to_underlying(TransactionMode::kMaxValue) + 1);
-
-template <typename Enum>
-Result<Enum> ParseEnumName(std::string_view field_name, std::span<const std::string_view> names,
-                           std::string_view text) {
-  const auto name = std::ranges::find(names, text);
-  if (name != names.end()) return static_cast<Enum>(name - names.begin());
-  return MakeError(ErrorCode::kInvalidArgument, "{} must be one of {}, got {}", field_name,
-                   fmt::join(names, ", "), QuoteExcerpt(text));
-}
-
-Status CheckFieldNames(const Json& object, std::string_view description, FieldNames known_names) {
-  if (!object.is_object()) {
-    return MakeError(ErrorCode::kInvalidArgument, "{} must be a JSON object", description);
-  }
-  for (const auto& field : object.items()) {
-    if (std::ranges::find(known_names, field.key()) != known_names.end()) continue;
-    return MakeError(
-        ErrorCode::kInvalidArgument, "unknown field {} in {}: expected {}",
-        QuoteExcerpt(field.key()), description,
-        std::empty(known_names) ? "no field" : fmt::to_string(fmt::join(known_names, ", ")));
-  }
-  return {};
-}
-
-Status ParseBody(std::string_view body, FieldNames known_names, Json& object) {
-  try {
-    object = Json::parse(body.empty() ? "{}" : body);
-  } catch (const Json::exception& error) {
-    return MakeError(ErrorCode::kInvalidArgument, "the body is not JSON: {}", error.what());
-  }
-  return CheckFieldNames(object, "the body", known_names);
-}
-
-// Leaves `value` empty if the field is absent or null.
-template <typename T>
-Status ReadField(const Json& object, const char* name, std::optional<T>& value) {
-  const auto field = object.find(name);
-  if (field == object.end() || field->is_null()) return {};
-  const Json example = T{};
-  if (field->type() != example.type()) {
-    return MakeError(ErrorCode::kInvalidArgument, "field \"{}\" must be a {}", name,
-                     example.is_number() ? "non-negative integer" : example.type_name());
-  }
-  value = field->get<T>();
-  return {};
-}
-
-Result<DatabaseSettings> ReadSettings(const Json& object) {
-  DatabaseSettings settings;
-  RETURN_IF_ERROR(ReadField(object, "primary_region", settings.primary_region));
-  RETURN_IF_ERROR(ReadField(object, "max_size_bytes", settings.max_size_bytes));
-  std::optional<std::string> cache_policy;
-  RETURN_IF_ERROR(ReadField(object, "cache_policy", cache_policy));
-  ASSIGN_OR_RETURN(settings.cache_policy, ParseCachePolicy(cache_policy));
-  std::optional<std::string> transaction_mode;
-  RETURN_IF_ERROR(ReadField(object, "transaction_mode", transaction_mode));
-  ASSIGN_OR_RETURN(settings.transaction_mode, ParseTransactionMode(transaction_mode));
-  if (settings.primary_region) RETURN_IF_ERROR(ValidateName("region", *settings.primary_region));
-  return settings;
-}
-
-Result<WallTime> ParseTimestamp(const std::string& text) {
-  absl::Time time;
-  if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) ||
-      time == absl::InfiniteFuture() || time == absl::InfinitePast()) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "timestamp {} must be RFC 3339 with a time zone, such as 2030-01-31T08:00:00Z",
-                     QuoteExcerpt(text));
-  }
-  return WallTime(std::chrono::microseconds(absl::ToUnixMicros(time)));
-}
 
 Result<ForkSource> ReadTargetCommit(const std::string& database_name, const Json& object) {
   std::optional<std::string> token;
@@ -129,36 +47,6 @@ Result<std::optional<DatabaseId>> ReadDatabaseId(const Json& object) {
   return ParseDatabaseId(text);
 }
 
-// Keeps `value` if the field is absent or null.
-template <typename T>
-Status ReadFieldOrDefault(const Json& object, const char* name, T& value) {
-  std::optional<T> field;
-  RETURN_IF_ERROR(ReadField(object, name, field));
-  if (field) value = *std::move(field);
-  return {};
-}
-
-Result<DatabaseSelector> ReadJobSelector(const Json& object) {
-  RETURN_IF_ERROR(CheckFieldNames(object, "selector", {"prefix", "region"}));
-  DatabaseSelector selector;
-  RETURN_IF_ERROR(ReadFieldOrDefault(object, "prefix", selector.prefix));
-  RETURN_IF_ERROR(ReadFieldOrDefault(object, "region", selector.region));
-  // An empty variable in a script must not widen the selection.
-  for (const auto& field : object.items()) {
-    if (!field.value().is_null() && !field.value().get<std::string>().empty()) continue;
-    return MakeError(ErrorCode::kInvalidArgument, "field \"{}\" of the selector is empty",
-                     field.key());
-  }
-  return selector;
-}
-
-// Zero becomes null.
-OrderedJson ConvertToJson(WallTime time) {
-  if (time == WallTime()) return {};
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ",
-                          absl::FromUnixMicros(time.time_since_epoch() / 1us), absl::UTCTimeZone());
-}
-
 OrderedJson ConvertToJson(const std::optional<std::string>& text) {
   return text ? OrderedJson(*text) : OrderedJson();
 }
@@ -169,15 +57,9 @@ OrderedJson ConvertToJson(const Usage& usage) {
   return object;
 }
 
-OrderedJson ConvertToJson(const DatabaseStatus& status) {
-  OrderedJson replicas = OrderedJson::array();
-  for (const ReplicaStatus& replica : status.replicas) {
-    replicas.push_back({{"node", replica.node_id},
-                        {"region", replica.region},
-                        {"applied_token", replica.applied_token.ToString()},
-                        {"lag_ms", ToMilliseconds(replica.lag)}});
-  }
-  return {
+// The fields that a manifest has.
+OrderedJson DescribeStoredStatus(const DatabaseStatus& status) {
+  OrderedJson object = {
       {"name", status.name},
       {"id", status.token.database_id.ToString()},
       {"state", status.owner_node_id ? "awake" : "sleeping"},
@@ -191,13 +73,35 @@ OrderedJson ConvertToJson(const DatabaseStatus& status) {
       {"max_size_bytes", status.max_size_bytes},
       {"layer_count", status.layer_count},
       {"layer_bytes", status.layer_bytes},
-      {"cache_policy", kCachePolicyNames[std::to_underlying(status.cache_policy)]},
-      {"transaction_mode", kTransactionModeNames[std::to_underlying(status.transaction_mode)]},
-      {"cached_bytes", status.cached_bytes},
-      {"tokens_revoked_at", ConvertToJson(status.revocation_time)},
-      {"log_tail_bytes", status.log_tail_bytes},
-      {"usage", ConvertToJson(status.usage)},
-      {"replicas", std::move(replicas)}};
+      {"tokens_revoked_at", FormatTimestamp(status.revocation_time)},
+      {"usage", ConvertToJson(status.usage)}};
+  AddSettings(status, object);
+  return object;
+}
+
+OrderedJson DescribeMonthlyUsage(const DatabaseStatus& status) {
+  const bool is_damaged = status.token.database_id == DatabaseId();
+  return {{"name", status.name},
+          {"id", status.token.database_id.ToString()},
+          {"primary_region", status.primary_region},
+          {"labels", FormatLabels(status.policy.labels)},
+          {"deleted_at", FormatTimestamp(status.deletion_time)},
+          {"usage", is_damaged ? OrderedJson() : ConvertToJson(status.usage)}};
+}
+
+OrderedJson ConvertToJson(const DatabaseStatus& status) {
+  OrderedJson replicas = OrderedJson::array();
+  for (const ReplicaStatus& replica : status.replicas) {
+    replicas.push_back({{"node", replica.node_id},
+                        {"region", replica.region},
+                        {"applied_token", replica.applied_token.ToString()},
+                        {"lag_ms", ToMilliseconds(replica.lag)}});
+  }
+  OrderedJson object = DescribeStoredStatus(status);
+  object["cached_bytes"] = status.cached_bytes;
+  object["log_tail_bytes"] = status.log_tail_bytes;
+  object["replicas"] = std::move(replicas);
+  return object;
 }
 
 const char* DescribePhase(const PurgeTask& task) {
@@ -222,15 +126,12 @@ OrderedJson DescribeTask(const FleetTask& task) {
   constexpr const char* kPhaseNames[] = {"selecting", "selecting", "running", "waiting_for_purges"};
   static_assert(std::size(kPhaseNames) == std::to_underlying(FleetPhase::kMaxValue) + 1);
   const FleetJobRequest& request = task.request;
-  OrderedJson selector = OrderedJson::object();
-  if (!request.selector.prefix.empty()) selector["prefix"] = request.selector.prefix;
-  if (!request.selector.region.empty()) selector["region"] = request.selector.region;
   OrderedJson failures = OrderedJson::array();
   for (const auto& [name, error] : task.failures)
     failures.push_back({{"database", name}, {"error", error}});
   OrderedJson fields = {{"kind", kJobKindNames[std::to_underlying(request.kind)]},
                         {"phase", kPhaseNames[std::to_underlying(task.position.phase)]},
-                        {"selector", std::move(selector)},
+                        {"selector", FormatSelector(request.selector)},
                         {"dry_run", request.is_dry_run},
                         {"concurrency", request.concurrency},
                         {"failures", std::move(failures)}};
@@ -248,9 +149,9 @@ OrderedJson ConvertToJson(const Job& job) {
       {"total_count", job.total_count},
       {"done_count", job.done_count},
       {"failed_count", job.failed_count},
-      {"created_at", ConvertToJson(job.creation_time)},
-      {"next_step_at", ConvertToJson(job.IsRunning() ? job.due_time : WallTime())},
-      {"ended_at", ConvertToJson(job.IsRunning() ? WallTime() : job.due_time)},
+      {"created_at", FormatTimestamp(job.creation_time)},
+      {"next_step_at", FormatTimestamp(job.IsRunning() ? job.due_time : WallTime())},
+      {"ended_at", FormatTimestamp(job.IsRunning() ? WallTime() : job.due_time)},
       {"last_error", job.last_error.empty() ? OrderedJson() : OrderedJson(job.last_error)}};
   fields.update(std::visit([](const auto& task) { return DescribeTask(task); }, job.task));
   if (!job.IsRunning()) fields["phase"] = nullptr;
@@ -276,25 +177,36 @@ Result<std::optional<DatabaseId>> ParseDatabaseId(const std::optional<std::strin
                    QuoteExcerpt(*text));
 }
 
-Result<std::optional<DatabaseCachePolicy>> ParseCachePolicy(
-    const std::optional<std::string>& text) {
-  if (!text) return std::nullopt;
-  ASSIGN_OR_RETURN(const auto policy,
-                   ParseEnumName<DatabaseCachePolicy>("cache_policy", kCachePolicyNames, *text));
-  return policy;
+Result<uint32_t> ParseMonth(const std::string& text) {
+  absl::Time time;
+  if (text.size() == std::size("2030-01") - 1 && absl::ParseTime("%E4Y-%m", text, &time, nullptr))
+    return GetMonthIndex(WallTime(std::chrono::microseconds(absl::ToUnixMicros(time))));
+  return MakeError(ErrorCode::kInvalidArgument, "month must have the form 2030-01, got {}",
+                   QuoteExcerpt(text));
 }
 
-Result<std::optional<TransactionMode>> ParseTransactionMode(
-    const std::optional<std::string>& text) {
-  if (!text) return std::nullopt;
-  return ParseEnumName<TransactionMode>("transaction_mode", kTransactionModeNames, *text);
+Result<DatabaseSettings> ParseImportParameters(const QueryParameters& parameters) {
+  Json object = Json::object();
+  if (const auto all = parameters.find("settings"); all != parameters.end())
+    RETURN_IF_ERROR(ParseBody(all->second, ListSettingNames(), object));
+  for (const auto& [name, text] : parameters) {
+    if (name == "max_size_bytes") {
+      const std::optional<uint64_t> size_bytes = ParseDecimal<uint64_t>(text);
+      if (size_bytes.value_or(0) == 0) {
+        return MakeError(ErrorCode::kInvalidArgument, "{} must be an integer from 1 to {}, got {}",
+                         name, UINT64_MAX, QuoteExcerpt(text));
+      }
+      object[name] = size_bytes.value_or(0);
+    } else if (name != "settings") {
+      object[name] = text;
+    }
+  }
+  return ReadSettings(object);
 }
 
 Result<CreateDatabaseRequest> ParseCreateBody(std::string_view body) {
   Json object;
-  RETURN_IF_ERROR(ParseBody(
-      body, {"primary_region", "max_size_bytes", "cache_policy", "transaction_mode", "fork_from"},
-      object));
+  RETURN_IF_ERROR(ParseBody(body, ListSettingNames({"fork_from"}), object));
   CreateDatabaseRequest request;
   ASSIGN_OR_RETURN(request.settings, ReadSettings(object));
   if (const Json& source = object["fork_from"]; !source.is_null()) {
@@ -305,8 +217,7 @@ Result<CreateDatabaseRequest> ParseCreateBody(std::string_view body) {
 
 Result<DatabaseSettings> ParseUpdateBody(std::string_view body) {
   Json object;
-  RETURN_IF_ERROR(ParseBody(
-      body, {"primary_region", "max_size_bytes", "cache_policy", "transaction_mode"}, object));
+  RETURN_IF_ERROR(ParseBody(body, ListSettingNames(), object));
   return ReadSettings(object);
 }
 
@@ -353,7 +264,7 @@ Result<FleetJobRequest> ParseJobBody(std::string_view body) {
   RETURN_IF_ERROR(ReadFieldOrDefault(object, "kind", kind));
   FleetJobRequest request;
   ASSIGN_OR_RETURN(request.kind, ParseEnumName<FleetJobKind>("kind", kJobKindNames, kind));
-  ASSIGN_OR_RETURN(request.selector, ReadJobSelector(object["selector"]));
+  ASSIGN_OR_RETURN(request.selector, ReadSelector(object["selector"]));
   RETURN_IF_ERROR(ReadFieldOrDefault(object, "dry_run", request.is_dry_run));
   RETURN_IF_ERROR(ReadFieldOrDefault(object, "concurrency", request.concurrency));
   const Json& migration = object["migration"];
@@ -368,9 +279,7 @@ Result<FleetJobRequest> ParseJobBody(std::string_view body) {
     RETURN_IF_ERROR(ReadFieldOrDefault(migration, "name", request.migration.name));
     RETURN_IF_ERROR(ReadFieldOrDefault(migration, "sql", request.migration.sql));
   } else if (request.kind == FleetJobKind::kPatch) {
-    RETURN_IF_ERROR(
-        CheckFieldNames(settings, "settings",
-                        {"primary_region", "max_size_bytes", "cache_policy", "transaction_mode"}));
+    RETURN_IF_ERROR(CheckFieldNames(settings, "settings", ListSettingNames()));
     ASSIGN_OR_RETURN(request.settings, ReadSettings(settings));
   }
   return request;
@@ -392,25 +301,24 @@ std::string FormatRevocationReport(const std::optional<DatabaseStatus>& status,
   if (jobs) report["jobs"] = ConvertToJson(*jobs);
   if (missed_notice) {
     report["unreached_nodes"] = missed_notice->node_ids;
-    report["revocation_effective_at"] = ConvertToJson(missed_notice->effective_time);
+    report["revocation_effective_at"] = FormatTimestamp(missed_notice->effective_time);
   }
   return FormatJson(report);
 }
 
-std::string FormatDatabaseListing(const DatabaseListing& listing) {
-  OrderedJson databases = OrderedJson::array();
-  for (const DatabaseStatus& status : listing.databases) {
-    OrderedJson& database = databases.emplace_back(ConvertToJson(status));
-    // A listing reads manifests only, which do not have these.
-    database.erase("cached_bytes");
-    database.erase("log_tail_bytes");
-    database.erase("replicas");
+std::string FormatDatabaseListing(const DatabaseListing& listing, const ListingFilter& filter) {
+  std::string page = R"({"databases":[)";
+  // A full page takes tens of milliseconds.
+  for (TimeSlicer slicer; const DatabaseStatus& status : listing.databases) {
+    if (!page.ends_with('[')) page += ',';
+    page += FormatJson(filter.month_index ? DescribeMonthlyUsage(status)
+                                          : DescribeStoredStatus(status));
+    slicer.YieldIfDue();
   }
-  OrderedJson page = {{"databases", std::move(databases)},
-                      {"next_cursor", ConvertToJson(listing.next_cursor)}};
+  page += R"(],"next_cursor":)" + FormatJson(ConvertToJson(listing.next_cursor));
   if (!listing.unreachable_regions.empty())
-    page["unreachable_regions"] = listing.unreachable_regions;
-  return FormatJson(page);
+    page += R"(,"unreachable_regions":)" + FormatJson(listing.unreachable_regions);
+  return page + '}';
 }
 
 std::string FormatDeletedDatabaseListing(const DeletedDatabaseListing& listing) {
@@ -421,8 +329,9 @@ std::string FormatDeletedDatabaseListing(const DeletedDatabaseListing& listing) 
                          {"primary_region", status.primary_region},
                          {"token", status.token.ToString()},
                          {"size_bytes", status.size_bytes},
-                         {"deleted_at", ConvertToJson(status.deletion_time)},
-                         {"restorable_until", ConvertToJson(status.expiry_time)}});
+                         {"labels", FormatLabels(status.labels)},
+                         {"deleted_at", FormatTimestamp(status.deletion_time)},
+                         {"restorable_until", FormatTimestamp(status.expiry_time)}});
   }
   return FormatJson(
       {{"databases", std::move(databases)}, {"next_cursor", ConvertToJson(listing.next_cursor)}});

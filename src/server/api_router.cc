@@ -117,11 +117,12 @@ Status ApiRouter::RouteRequest(HttpExchange& exchange, Endpoint& endpoint) {
   RETURN_IF_ERROR(authenticator_.CheckRequestOrigin(head.headers));
   if (head.path.starts_with(kAdminPrefix)) {
     endpoint = Endpoint::kAdmin;
-    RETURN_IF_ERROR(authenticator_.AuthorizeAdministration(FindBearerToken(head.headers)));
+    ASSIGN_OR_RETURN(const std::string name_prefix,
+                     authenticator_.AuthorizeAdministration(FindBearerToken(head.headers)));
     return RunAuditedRequest(exchange, [&](HttpExchange& audited) {
       return HandleAdminRequest(audited, head.path.substr(kAdminPrefix.size()),
-                                context_.databases.GetAdministration(), membership_,
-                                authenticator_);
+                                context_.databases.GetAdministration(), membership_, authenticator_,
+                                name_prefix);
     });
   }
   if (std::ranges::count(kMonitoringPaths, head.path) > 0) {

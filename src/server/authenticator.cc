@@ -79,10 +79,10 @@ std::optional<MissedNotice> Authenticator::FindMissedNotice(
   return revocations_ != nullptr ? revocations_->FindMissedNotice(database_name) : std::nullopt;
 }
 
-Status Authenticator::AuthorizeAdministration(std::string_view token) {
-  if (options_.is_insecure_dev) return {};
+Result<std::string> Authenticator::AuthorizeAdministration(std::string_view token) {
+  if (options_.is_insecure_dev) return std::string();
   ASSIGN_OR_RETURN(const TokenClaims* const claims, AuthenticateToken(token, GetWallTime()));
-  if (claims->is_admin) return {};
+  if (claims->is_admin) return claims->admin_prefix;
   return MakeError(ErrorCode::kPermissionDenied,
                    "administration needs a token from `wakedb token create --admin`");
 }

@@ -38,7 +38,8 @@ class Authenticator {
 
   // `token` is empty if the client sent none. Both fail with kUnauthenticated or kPermissionDenied.
   Result<DatabaseAccess> AuthorizeDatabase(std::string_view token, std::string_view database_name);
-  Status AuthorizeAdministration(std::string_view token);
+  // Returns the prefix of the names that the token may administer.
+  Result<std::string> AuthorizeAdministration(std::string_view token);
 
   // An "iat" claim usually has whole seconds, and a revocation time can be ahead of the clock.
   // Returns the time until a new token's claim is no longer before the revocation of

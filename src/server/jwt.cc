@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/bytes.h"
+#include "base/identifiers.h"
 #include "database/api/statement_hints.h"
 #include "server/text.h"
 
@@ -132,6 +133,13 @@ Result<TokenClaims> ParseClaims(const Json& payload) {
       return MakeInvalidTokenError(R"(claim "max_staleness_ms" must be a non-negative integer)");
     ASSIGN_OR_RETURN(claims.max_staleness, ParseStaleness(bound.dump()));
   }
+  if (const Json scope = GetClaim(payload, "admin"); scope.is_object()) {
+    claims.is_admin = true;
+    claims.admin_prefix = scope.value("prefix", "");
+    // An unknown field may be meant as a further limit.
+    if (scope.size() != 1 || !ValidateName("prefix", claims.admin_prefix))
+      return MakeInvalidTokenError(R"(claim "admin" must be true, or {"prefix": START_OF_NAMES})");
+  }
   if (const Json permissions = GetClaim(payload, "p"); !permissions.is_null()) {
     for (const auto& [level_name, level] : kLevels) {
       const Json names = GetClaim(GetClaim(permissions, level_name.c_str()), "ns");
@@ -152,7 +160,7 @@ Result<TokenClaims> ParseClaims(const Json& payload) {
   } else if (payload.contains("id") || payload.contains("p")) {
     // An issuer's failed lookup of a tenant's database must not grant every database.
     return MakeInvalidTokenError(R"(claim "id" or "p" is null; omit both to grant every database)");
-  } else {
+  } else if (claims.admin_prefix.empty()) {
     claims.default_access = level->second;
   }
   return claims;

@@ -31,6 +31,8 @@ struct TokenClaims {
   AccessLevel default_access = AccessLevel::kNone;
   std::map<std::string, AccessLevel, std::less<>> access_by_database;
   bool is_admin = false;
+  // Limits the administration to the names that start with it.
+  std::string admin_prefix;
   // Zero without an "iat" claim.
   WallTime issue_time;
   WallTime not_before = WallTime::min();

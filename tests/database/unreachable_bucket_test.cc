@@ -1,5 +1,6 @@
 // One bucket answers nothing, and requests reach a node of another region.
 
+#include "store/partitioned_keys.h"
 #include "tests/database/test_cluster.h"
 
 namespace wakedb {
@@ -51,7 +52,11 @@ class UnreachableBucket : public testing::TestWithParam<bool> {
 TEST_P(UnreachableBucket, RefusesWhatNeedsItAndNamesIt) {
   const std::vector<std::function<Error()>> requests = {
       [&] { return Call(&Administration::ListDatabases, "", 100).error(); },
-      [&] { return Call(&Administration::ListRegionDatabases, "eu", "", 100).error(); },
+      [&] {
+        return Call(&Administration::ListMatchingDatabases, ListingFilter{{.region = "eu"}}, "",
+                    100)
+            .error();
+      },
       [&] { return Call(&Administration::ListDeletedDatabases, "", "", 100).error(); },
       [&] { return CreateDatabase("eu-c").error(); },
       [&] { return Call(&Administration::VerifyDatabase, "eu-a", false).error(); },
@@ -79,8 +84,19 @@ TEST_P(UnreachableBucket, RefusesWhatNeedsItAndNamesIt) {
 
 TEST_P(UnreachableBucket, ServesWhatDoesNotNeedIt) {
   RunWithOutage("eu", [&] {
+    const ListingFilter filter{{.region = "ap"}};
+    EXPECT_THAT(
+        Call(&Administration::ListMatchingDatabases, filter, "", 100).value().unreachable_regions,
+        testing::IsEmpty());
+    // Only its manifest then shows a database's region, as for one of an earlier release.
+    const auto catalog =
+        CreateScheduledStore({std::shared_ptr<void>(), &cluster_->GetBucket("us")});
+    ASSERT_OK(
+        VisitPartitionedPaths(*catalog, "index/eu-", 1, {kNoDeadline}, [&](const auto& marker) {
+          return catalog->DeleteObject(MakePartitionedKey(marker.key), {kNoDeadline});
+        }));
     ASSERT_OK_AND_ASSIGN(const auto listing,
-                         Call(&Administration::ListRegionDatabases, "ap", "", 100));
+                         Call(&Administration::ListMatchingDatabases, filter, "", 100));
     ASSERT_EQ(listing.databases.size(), 2);
     EXPECT_EQ(listing.databases[0].name, "ap-a");
     EXPECT_EQ(listing.unreachable_regions, std::vector<std::string>{"eu"});
@@ -98,8 +114,9 @@ TEST_P(UnreachableBucket, ServesWhatDoesNotNeedIt) {
 TEST_P(UnreachableBucket, OutageOfTheCatalogRefusesCreationsListingsAndPurges) {
   RunWithOutage("us", [&] {
     EXPECT_ERROR(CreateDatabase("ap-c"), ErrorCode::kUnavailable, "bucket-us");
-    EXPECT_ERROR(Call(&Administration::ListRegionDatabases, "ap", "", 100), ErrorCode::kUnavailable,
-                 "bucket-us");
+    EXPECT_ERROR(
+        Call(&Administration::ListMatchingDatabases, ListingFilter{{.region = "ap"}}, "", 100),
+        ErrorCode::kUnavailable, "bucket-us");
     EXPECT_ERROR(Call(&Administration::PurgeDeletedDatabases, "ap-c", std::nullopt),
                  ErrorCode::kUnavailable, "bucket-us");
     EXPECT_OK(Call(&Administration::InspectDatabase, "ap-a"));

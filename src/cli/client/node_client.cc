@@ -19,8 +19,10 @@ struct ConnectionOptions {
 };
 
 std::unexpected<Error> ParseErrorResponse(const HttpResponse& response) {
-  if (auto error = ParseNodeError(Json::parse(response.body, nullptr, /*allow_exceptions=*/false)))
-    return std::unexpected(*std::move(error));
+  Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+  if (auto error = ParseNodeError(body)) return std::unexpected(*std::move(error));
+  if (response.status == 409 && body.is_object() && body["message"].is_string())
+    return MakeError(ErrorCode::kPreconditionFailed, "{}", body["message"].get<std::string>());
   // A proxy's 503 does not promise that the request had no effect.
   return MakeError(ErrorCode::kOutcomeUnknown, "unexpected HTTP status {}: {}", response.status,
                    QuoteExcerpt(response.body));

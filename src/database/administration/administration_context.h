@@ -3,6 +3,7 @@
 #include "database/api/administration.h"
 #include "database/caching/cache_service.h"
 #include "database/jobs/fleet_service.h"
+#include "database/listing/listing_service.h"
 #include "database/purge/purge_service.h"
 #include "database/relocation/relocation_service.h"
 #include "database/restore_service.h"
@@ -18,8 +19,6 @@ inline StoreContext MakeStepContext(TimePoint deadline = MakeDeadline()) {
   return {.deadline = deadline, .fails_if_unreachable = true};
 }
 
-void ApplySettings(const DatabaseSettings& settings, Manifest& manifest);
-
 // The services and the conditions of an administrative request, and the steps that several share.
 struct AdministrationContext {
   const NodeContext& node;
@@ -31,15 +30,19 @@ struct AdministrationContext {
   PurgeService& purges;
   FleetService& fleet_jobs;
   CacheService& caches;
+  ListingService& listings;
   RequestConditions conditions;
 
-  DatabaseStatus DescribeManifest(const std::string& name, const Manifest& manifest) const;
+  DatabaseStatus DescribeManifest(const std::string& name, const Manifest& manifest) const {
+    return wakedb::DescribeManifest(node, name, manifest);
+  }
   Result<VersionedManifest> FindManifest(const std::string& name) const;
   // If damage prevents the flush, the error names the last token that a fork can use without one.
   Result<VersionedManifest> FlushDatabase(const std::string& name) const;
   // Fails with kNotFound if `conditions` name another database.
   Status CheckDatabaseId(const std::string& name, const Manifest& manifest) const;
-  Status ValidateSettings(const DatabaseSettings& settings) const;
+  // For a request that has read pages on this node. They must not stay in a disallowed region.
+  void DropDisallowedPages(const Manifest& manifest) const;
 };
 
 }  // namespace wakedb

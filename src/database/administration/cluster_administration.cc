@@ -4,16 +4,14 @@
 
 #include "database/administration/database_creator.h"
 #include "database/administration/database_deleter.h"
-#include "database/administration/database_listing.h"
+#include "database/administration/settings_rules.h"
+#include "database/administration/settings_updater.h"
 #include "database/collection/collection_context.h"
 #include "database/collection/deleted_databases.h"
 #include "database/collection/pins.h"
-#include "database/common/retry.h"
-#include "database/revocation_clock.h"
 #include "database/stored_schema.h"
 #include "storage/database_file.h"
 #include "storage/pack/wake_packs.h"
-#include "storage/relocation_record.h"
 #include "storage/restore_history.h"
 #include "storage/verification.h"
 
@@ -126,10 +124,10 @@ class ClusterAdministration final : public Administration {
     }
   }
 
-  Result<DatabaseListing> ListRegionDatabases(const std::string& region,
-                                              const std::string& start_after,
-                                              size_t max_count) override {
-    return wakedb::ListDatabases(context_, region, start_after, max_count);
+  Result<DatabaseListing> ListMatchingDatabases(const ListingFilter& filter,
+                                                const std::string& cursor,
+                                                size_t max_count) override {
+    return context_.listings.ListDatabases({filter, cursor, max_count});
   }
 
   UsageSample SampleUsage(Duration interval) override {
@@ -138,19 +136,7 @@ class ClusterAdministration final : public Administration {
 
   Result<DatabaseStatus> UpdateDatabase(const std::string& name,
                                         const DatabaseSettings& settings) override {
-    RETURN_IF_ERROR(context_.ValidateSettings(settings));
-    ASSIGN_OR_RETURN(const auto released,
-                     UpdateSettings(name, std::bind_front(ApplySettings, settings)));
-    context_.catalog.PublishLocation(name, released.manifest.GetLocation());
-    context_.relocations.RequestRelocation(name, released.manifest);
-    if (settings.cache_policy == DatabaseCachePolicy::kNever) {
-      RETURN_IF_ERROR(context_.control.DropCaches(name, released.manifest.database_id,
-                                                  /*includes_disks=*/true, MakeDeadline()));
-    } else if (settings.cache_policy ||
-               released.manifest.cache_policy == DatabaseCachePolicy::kAlways) {
-      context_.caches.ApplyPolicy(name, released.manifest);
-    }
-    return context_.DescribeManifest(name, released.manifest);
+    return SettingsUpdater(context_).UpdateDatabase(name, settings);
   }
 
   Status SleepDatabase(const std::string& name, CacheDrop cache_drop) override {
@@ -173,17 +159,7 @@ class ClusterAdministration final : public Administration {
   }
 
   Result<DatabaseStatus> RevokeTokens(const std::string& name) override {
-    RETURN_IF_ERROR(SynchronizeRevocationClock(context_.node, MakeDeadline()));
-    ASSIGN_OR_RETURN(const auto released, UpdateSettings(name, [&](Manifest& manifest) {
-                       manifest.revocation_time = std::max(manifest.revocation_time,
-                                                           context_.node.clock.GetRevocationTime());
-                     }));
-    // R2 does not cover the copies that serve stale reads without contacting the store.
-    if (!released.manifest.owner)
-      context_.control.ReleaseClaimingPrimary(name, released.manifest, MakeDeadline());
-    const WallTime revocation_time = released.manifest.revocation_time;
-    context_.control.BroadcastNotice(name, released.manifest.database_id, {revocation_time});
-    return context_.DescribeManifest(name, released.manifest);
+    return SettingsUpdater(context_).RevokeTokens(name);
   }
 
   Result<DeletedDatabaseListing> ListDeletedDatabases(const std::string& name,
@@ -203,7 +179,7 @@ class ClusterAdministration final : public Administration {
   }
 
   Result<Job> StartJob(const FleetJobRequest& request) override {
-    RETURN_IF_ERROR(context_.ValidateSettings(request.settings));
+    RETURN_IF_ERROR(ValidateSettings(context_.node, request.settings));
     RETURN_IF_ERROR(CheckNotCancelled(context_.conditions.stop_token));
     return context_.fleet_jobs.StartJob(request, MakeStepContext());
   }
@@ -223,31 +199,6 @@ class ClusterAdministration final : public Administration {
   }
 
  private:
-  // C5. Returns a manifest from after the epoch in which the settings changed.
-  Result<VersionedManifest> UpdateSettings(const std::string& name,
-                                           const std::function<void(Manifest&)>& update) {
-    const TimePoint deadline = MakeDeadline();
-    const auto update_settings = [&]() -> Result<VersionedManifest> {
-      ASSIGN_OR_RETURN(VersionedManifest stored, context_.FindManifest(name));
-      Manifest& manifest = stored.manifest;
-      RETURN_IF_ERROR(context_.CheckDatabaseId(name, manifest));
-      ObjectStore& home = context_.node.stores.GetStore(manifest.home_region);
-      const std::string former_region = manifest.primary_region;
-      update(manifest);
-      if (manifest.primary_region != former_region &&
-          &context_.node.stores.GetStore(former_region) != &home)
-        RETURN_IF_ERROR(
-            MarkFormerRegion(home, manifest.database_id, former_region, MakeStepContext(deadline)));
-      RETURN_IF_ERROR(CheckNotCancelled(context_.conditions.stop_token));
-      return SwapManifest(home, name, stored, MakeStepContext(deadline));
-    };
-    ASSIGN_OR_RETURN(const auto updated,
-                     RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, update_settings,
-                                        context_.conditions.stop_token));
-    // Settings apply from the next wake.
-    return context_.control.ReleaseDatabase(name, updated.manifest, deadline);
-  }
-
   Status ReadFlushedDatabase(
       const std::string& name,
       const std::function<Status(ObjectStore&, const Manifest&)>& read_layers) {
@@ -256,6 +207,7 @@ class ClusterAdministration final : public Administration {
     const Manifest& manifest = stored.manifest;
     ObjectStore& store = context_.node.stores.GetStore(manifest.home_region);
     Status status = read_layers(store, manifest);
+    context_.DropDisallowedPages(manifest);
     if (status.HasError(ErrorCode::kCorrupt)) {
       RETURN_IF_ERROR(CheckVersionIsRetained(store, name, manifest,
                                              manifest.snapshot.lineage.version, MakeStepContext()));
@@ -265,7 +217,8 @@ class ClusterAdministration final : public Administration {
 
   Status VerifyRestoreHistory(ObjectStore& store, const std::string& name,
                               const Manifest& manifest) {
-    ASSIGN_OR_RETURN(const WallTime min_time, ReadRetentionStart(context_.node, MakeStepContext()));
+    ASSIGN_OR_RETURN(const WallTime min_time,
+                     ReadRetentionStart(context_.node, manifest.policy, MakeStepContext()));
     HistoryCursor cursor{manifest.snapshot};
     Status status = VerifyHistory(store, min_time, manifest.min_retained_version,
                                   context_.node.storage.GetTransferLimits(), cursor);

@@ -2,10 +2,13 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "database/administration/settings_rules.h"
 #include "database/collection/deleted_databases.h"
 #include "database/collection/fork_point.h"
 #include "database/collection/layer_collection.h"
 #include "database/common/database_copy.h"
+#include "database/jobs/expiration.h"
+#include "database/listing/database_index.h"
 #include "database/purge/import_markers.h"
 #include "database/stored_schema.h"
 #include "storage/database_file.h"
@@ -27,6 +30,7 @@ bool ContainsTarget(const StoredSnapshot& snapshot, const ForkSource& source) {
 Result<DatabaseStatus> DatabaseCreator::CreateDatabase(const std::string& name,
                                                        const DatabaseSettings& settings) {
   ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
+  RETURN_IF_ERROR(CheckAllowedRegions(context_.node, name, manifest));
   ASSIGN_OR_RETURN(const WallTime commit_time, context_.node.clock.GetCommitTime());
   manifest.snapshot = {context_.node.options.default_page_size, {.commit_time = commit_time}};
   ASSIGN_OR_RETURN(const auto record,
@@ -59,6 +63,8 @@ Result<DatabaseStatus> DatabaseCreator::ImportDatabase(const std::string& name,
                                                        const ByteSource& file,
                                                        const DatabaseSettings& settings) {
   ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
+  RETURN_IF_ERROR(CheckAllowedRegions(context_.node, name, manifest));
+  const absl::Cleanup drop_pages = [&] { context_.DropDisallowedPages(manifest); };
   // Refuses a name in use before the upload instead of after it.
   if (const auto existing = context_.FindManifest(name); !existing.HasError(ErrorCode::kNotFound)) {
     RETURN_IF_ERROR(existing);
@@ -114,10 +120,11 @@ Result<DatabaseStatus> DatabaseCreator::CreateFork(const std::string& name, Mani
                                                    const ForkSource& source, const Manifest& parent,
                                                    WallTime flush_start_time) {
   manifest.home_region = parent.home_region;
-  ApplySettings(
-      {parent.primary_region, parent.max_size_bytes, parent.cache_policy, parent.transaction_mode},
-      manifest);
+  InheritSettings(context_.node, source.database_name, parent, manifest);
   ApplySettings(settings, manifest);
+  RETURN_IF_ERROR(CheckForkRegions(name, manifest.policy, source.database_name, parent.policy));
+  RETURN_IF_ERROR(CheckAllowedRegions(context_.node, name, manifest));
+  const absl::Cleanup drop_pages = [&] { context_.DropDisallowedPages(manifest); };
 
   ObjectStore& store = context_.node.stores.GetStore(manifest.home_region);
   ASSIGN_OR_RETURN(const ForkPoint point,
@@ -155,7 +162,7 @@ Result<DatabaseStatus> DatabaseCreator::CreateFork(const std::string& name, Mani
 Result<Manifest> DatabaseCreator::PrepareManifest(const std::string& name,
                                                   const DatabaseSettings& settings) {
   RETURN_IF_ERROR(ValidateName("database", name));
-  RETURN_IF_ERROR(context_.ValidateSettings(settings));
+  RETURN_IF_ERROR(ValidateSettings(context_.node, settings));
   RETURN_IF_ERROR(context_.node.clock.CheckLead());
   Manifest manifest{.database_id = GenerateUniqueId(),
                     .primary_region = context_.node.GetLocalNode().region};
@@ -176,7 +183,14 @@ void DatabaseCreator::DiscardCreation(const DatabaseRecord& record,
 
 Result<DatabaseStatus> DatabaseCreator::RegisterDatabase(const DatabaseRecord& record,
                                                          const Manifest& manifest) {
-  const auto stored = context_.catalog.RegisterDatabase(record, manifest, MakeStepContext());
+  const auto register_database = [&]() -> Result<VersionedManifest> {
+    const StoreContext request = MakeStepContext();
+    RETURN_IF_ERROR(WriteIndexMarker(
+        context_.node, record.name, is_upgraded_ ? MarkerKind::kBase : MarkerKind::kChange,
+        MakeIndexSummary(manifest.primary_region, manifest.policy.labels), request));
+    return context_.catalog.RegisterDatabase(record, manifest, request);
+  };
+  const auto stored = register_database();
   const bool has_objects = !record.pin_path.empty() || !manifest.snapshot.layers.empty();
   if (has_objects && !stored && !stored.HasError(ErrorCode::kOutcomeUnknown))
     DiscardCreation(record, manifest.home_region);
@@ -184,6 +198,7 @@ Result<DatabaseStatus> DatabaseCreator::RegisterDatabase(const DatabaseRecord& r
   context_.catalog.PublishLocation(record.name, manifest.GetLocation());
   if (manifest.cache_policy == DatabaseCachePolicy::kAlways)
     context_.caches.ApplyPolicy(record.name, manifest);
+  RETURN_IF_ERROR(ScheduleExpiration(context_.node, record.name, manifest));
   return context_.DescribeManifest(record.name, stored->manifest);
 }
 

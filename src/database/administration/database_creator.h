@@ -25,6 +25,8 @@ class DatabaseCreator {
   Result<DatabaseStatus> RegisterDatabase(const DatabaseRecord& record, const Manifest& manifest);
 
   const AdministrationContext& context_;
+  // If so, no older node can have created a database of the name since it was found unused (I1).
+  const bool is_upgraded_ = context_.node.GetFormatLevel() >= FormatLevel::kV4;
 };
 
 }  // namespace wakedb

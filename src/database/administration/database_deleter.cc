@@ -44,6 +44,7 @@ Result<Manifest> DatabaseDeleter::WriteTombstone(const std::string& name, Deleti
   Manifest& manifest = stored->manifest;
   const DatabaseId database_id = manifest.database_id;
   RETURN_IF_ERROR(context_.CheckDatabaseId(name, manifest));
+  RETURN_IF_ERROR(CheckMayDelete(name, manifest.policy, context_.conditions.expiry_time));
   if (mode != DeletionMode::kRestorable) {
     const TimePoint deadline = MakeDeadline();
     RETURN_IF_ERROR(RetryUntilDeadline(deadline, ErrorCode::kUnavailable, [&] {
@@ -53,8 +54,8 @@ Result<Manifest> DatabaseDeleter::WriteTombstone(const std::string& name, Deleti
   }
   RETURN_IF_ERROR(SynchronizeRevocationClock(context_.node, MakeDeadline()));
   RETURN_IF_ERROR(CheckNotCancelled(context_.conditions.stop_token));
-  RETURN_IF_ERROR(context_.control.DeleteDatabase(name, manifest, mode, MakeDeadline(),
-                                                  context_.conditions.stop_token));
+  RETURN_IF_ERROR(
+      context_.control.DeleteDatabase(name, manifest, mode, MakeDeadline(), context_.conditions));
   // A node that this misses sees the tombstone itself.
   const auto hint_removal = context_.catalog.PublishLocation(name, std::nullopt);
   const StoreContext context = MakeStepContext();

@@ -79,6 +79,16 @@ struct DatabaseStatus {
   // False if the database has an owner that was not asked or did not answer. `token` and
   // `size_bytes` are then those of the last flush.
   bool has_current_token = true;
+  // See Manifest::usage_months.
+  std::vector<UsageMonth> usage_months;
+  // Not zero for a deleted database, which only the listing of a month has.
+  WallTime deletion_time;
+
+  // What a listing needs.
+  WAKEDB_FIELDS(name, primary_region, data_region, owner_node_id, epoch, token, page_size,
+                size_bytes, max_size_bytes, layer_count, layer_bytes, cache_policy,
+                transaction_mode, policy, revocation_time, usage, has_current_token, usage_months,
+                deletion_time)
 };
 
 // The usage during one interval, of the databases that had any.
@@ -94,14 +104,27 @@ struct VerificationReport {
   std::vector<std::string> damaged_pack_keys;
 };
 
+struct ListingFilter {
+  DatabaseSelector selector;
+  // If set, the listing has the live and deleted databases that were used in this month, with that
+  // month's `usage`. See UsageMonth::month_index.
+  std::optional<uint32_t> month_index;
+
+  bool operator==(const ListingFilter&) const = default;
+  WAKEDB_FIELDS(selector, month_index)
+};
+
 struct DatabaseListing {
-  // From the manifests alone: without log tails and replicas.
+  // By name, from the manifests alone: without log tails and replicas. A damaged manifest gives a
+  // status that has only a name.
   std::vector<DatabaseStatus> databases;
-  // The `start_after` of the next page, if there is one.
+  // The `cursor` of the next page, if there is one.
   std::optional<std::string> next_cursor;
-  // The page omits names whose data is in the buckets of these regions. One of them belongs to the
-  // listed region only if its data has yet to follow a move.
+  // The listing omits names whose data is in the buckets of these regions. One of them belongs to
+  // the listed region only if its data has yet to follow a move.
   std::vector<std::string> unreachable_regions;
+
+  WAKEDB_FIELDS(databases, next_cursor, unreachable_regions)
 };
 
 struct DeletedDatabaseStatus {
@@ -118,21 +141,6 @@ struct DeletedDatabaseStatus {
 
 struct DeletedDatabaseListing {
   std::vector<DeletedDatabaseStatus> databases;
-  std::optional<std::string> next_cursor;
-};
-
-// What one database, live or deleted, has used in one calendar month.
-struct MonthlyUsage {
-  std::string name;
-  DatabaseId database_id;
-  std::string primary_region;
-  // Zero if it is live.
-  WallTime deletion_time;
-  Usage usage;
-};
-
-struct MonthlyUsageListing {
-  std::vector<MonthlyUsage> databases;
   std::optional<std::string> next_cursor;
 };
 
@@ -178,14 +186,14 @@ class Administration {
 
   // Does not wake the database.
   virtual Result<DatabaseStatus> InspectDatabase(const std::string& name) = 0;
-  Result<DatabaseListing> ListDatabases(const std::string& start_after, size_t max_count) {
-    return ListRegionDatabases("", start_after, max_count);
+  Result<DatabaseListing> ListDatabases(const std::string& cursor, size_t max_count) {
+    return ListMatchingDatabases({}, cursor, max_count);
   }
-  // Those whose primary region is `region`, or all if that is empty. Only the first kind of listing
-  // succeeds while another region's bucket is unreachable.
-  virtual Result<DatabaseListing> ListRegionDatabases(const std::string& region,
-                                                      const std::string& start_after,
-                                                      size_t max_count) = 0;
+  // `cursor` is empty for the first page. Only a listing of one region succeeds while another
+  // region's bucket is unreachable.
+  virtual Result<DatabaseListing> ListMatchingDatabases(const ListingFilter& filter,
+                                                        const std::string& cursor,
+                                                        size_t max_count) = 0;
   // Suspends for `interval`.
   virtual UsageSample SampleUsage(Duration interval) = 0;
 
@@ -198,7 +206,8 @@ class Administration {
   // Ends the authentication tokens that name the database and were issued before the call.
   virtual Result<DatabaseStatus> RevokeTokens(const std::string& name) = 0;
 
-  // Also revokes the name's tokens. The database stays restorable for the retention period.
+  // Also revokes the name's tokens. The database stays restorable for the retention period. Like
+  // DeleteAndPurgeDatabase(), it fails with kAlreadyExists for a database with delete protection.
   virtual Status DeleteDatabase(const std::string& name) = 0;
   // Lists the restorable databases that had `name`, or any name if that is empty.
   virtual Result<DeletedDatabaseListing> ListDeletedDatabases(const std::string& name,

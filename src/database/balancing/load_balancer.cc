@@ -187,7 +187,8 @@ class LoadBalancer {
   // The next request wakes the database on `target`.
   Status HandOffDatabase(Primary& primary, const NodeRef& target) {
     const std::string& name = primary.GetName();
-    ASSIGN_OR_RETURN(const NodeRef placement, PlacePrimary(node_, target->region, name));
+    ASSIGN_OR_RETURN(const NodeRef placement,
+                     PlacePrimary(node_, target->region, primary.GetPolicy(), name));
     if (placement->id == node_.GetLocalNode().id) {
       wake_assignments_.AssignWake(name, target);
     } else {

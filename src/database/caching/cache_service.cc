@@ -38,7 +38,7 @@ class SourceChain final : public BlockSource {
 }  // namespace
 
 CacheService::CacheService(const NodeContext& node, Catalog& catalog)
-    : node_(node), fills_(catalog) {
+    : node_(node), fills_(node, catalog) {
   if (const auto& bucket = node.options.storage.cache_store) store_.emplace(node, fills_, *bucket);
 }
 

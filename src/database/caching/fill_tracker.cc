@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "database/common/database_copy.h"
+
 namespace wakedb {
 namespace {
 
@@ -23,7 +25,8 @@ Status FillTracker::RunFill(const std::string& name, DatabaseId database_id, con
       const VersionedManifest stored,
       catalog_.FindManifest(name, {GetTime() + kManifestTimeout, StorePriority::kBackground}));
   const Manifest& manifest = stored.manifest;
-  if (manifest.database_id != database_id || manifest.cache_policy == DatabaseCachePolicy::kNever)
+  if (manifest.database_id != database_id ||
+      GetLocalCachePolicy(node_, manifest) == DatabaseCachePolicy::kNever)
     return MakeError(ErrorCode::kNotFound, "database {} is deleted or not cacheable", name);
   RETURN_IF_ERROR(CheckNotCancelled(entry->stop_source.get_token()));
   return fill(stored, entry->stop_source.get_token());

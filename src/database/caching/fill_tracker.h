@@ -14,7 +14,7 @@ class FillTracker {
  public:
   using Fill = std::function<Status(const VersionedManifest&, const std::stop_token&)>;
 
-  explicit FillTracker(Catalog& catalog) : catalog_(catalog) {}
+  FillTracker(const NodeContext& node, Catalog& catalog) : node_(node), catalog_(catalog) {}
 
   // Fails with kNotFound if no cache may hold the database.
   Status RunFill(const std::string& name, DatabaseId database_id, const Fill& fill);
@@ -28,6 +28,7 @@ class FillTracker {
     std::stop_source stop_source;
   };
 
+  const NodeContext& node_;
   Catalog& catalog_;
   std::mutex mutex_;
   ConditionVariable fill_ended_;

@@ -11,9 +11,10 @@ Result<WallTime> ReadRetentionClock(const NodeContext& node, const StoreContext&
   return std::min(store_time.GetEarliestTime(), GetWallTime());
 }
 
-Result<WallTime> ReadRetentionStart(const NodeContext& node, const StoreContext& context) {
+Result<WallTime> ReadRetentionStart(const NodeContext& node, const DatabasePolicy& policy,
+                                    const StoreContext& context) {
   ASSIGN_OR_RETURN(const WallTime now, ReadRetentionClock(node, context));
-  return now - std::chrono::ceil<WallTime::duration>(node.options.collection.retention_period);
+  return now - GetRetentionPeriod(node.options.collection, policy);
 }
 
 Status CollectionContext::DeletePaths(std::span<const std::string> paths) const {

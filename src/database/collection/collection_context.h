@@ -3,6 +3,7 @@
 #include <span>
 
 #include "database/common/node_context.h"
+#include "storage/database_policy.h"
 
 namespace wakedb {
 
@@ -10,8 +11,15 @@ namespace wakedb {
 // forward expires nothing. It takes one LIST.
 Result<WallTime> ReadRetentionClock(const NodeContext& node, const StoreContext& context);
 
-// The same minus the retention period.
-Result<WallTime> ReadRetentionStart(const NodeContext& node, const StoreContext& context);
+inline WallTime::duration GetRetentionPeriod(const CollectionOptions& options,
+                                             const DatabasePolicy& policy) {
+  return std::chrono::ceil<WallTime::duration>(
+      policy.retention_period.value_or(options.retention_period));
+}
+
+// ReadRetentionClock() minus the retention period of a database with `policy`.
+Result<WallTime> ReadRetentionStart(const NodeContext& node, const DatabasePolicy& policy,
+                                    const StoreContext& context);
 
 // What one step of a scan works with.
 struct CollectionContext {

@@ -20,6 +20,12 @@ struct ManifestPage : DeletedManifests {
   std::optional<std::string> next_cursor;
 };
 
+bool IsRestorable(const NodeContext& node, const DeletedManifest& entry, WallTime now) {
+  return !entry.is_purged &&
+         entry.manifest.GetDeletionTime() >
+             now - GetRetentionPeriod(node.options.collection, entry.manifest.policy);
+}
+
 // A name can have had its home in any bucket. A cursor is "<name>/<id>".
 Result<ManifestPage> ReadManifestPage(const std::vector<ObjectStore*>& stores,
                                       const std::string& name, const std::string& start_after,
@@ -95,23 +101,24 @@ Result<DeletedDatabaseListing> ListRestorableDatabases(const NodeContext& node,
     RETURN_IF_ERROR(ValidateName("cursor", start_after.substr(0, separator_index)));
     RETURN_IF_ERROR(ValidateName("cursor", start_after.substr(separator_index + 1)));
   }
-  ASSIGN_OR_RETURN(const WallTime retention_start, ReadRetentionStart(node, context));
+  ASSIGN_OR_RETURN(const WallTime now, ReadRetentionClock(node, context));
   ASSIGN_OR_RETURN(const ManifestPage page, ReadManifestPage(node.stores.GetDistinctStores(), name,
                                                              start_after, max_count, context));
-  const auto period =
-      std::chrono::ceil<WallTime::duration>(node.options.collection.retention_period);
   for (const DamagedManifest& damaged : page.damaged)
     spdlog::error("manifest_unreadable error={:?}", damaged.error.message);
   DeletedDatabaseListing listing{.next_cursor = page.next_cursor};
   for (const DeletedManifest& entry : page.entries) {
-    if (!entry.IsRestorable(retention_start)) continue;
+    if (!IsRestorable(node, entry, now)) continue;
     const Manifest& manifest = entry.manifest;
-    listing.databases.push_back({.name = entry.name,
-                                 .primary_region = manifest.primary_region,
-                                 .token = {manifest.database_id, manifest.snapshot.commit.lsn},
-                                 .size_bytes = manifest.snapshot.GetSizeBytes(),
-                                 .deletion_time = manifest.GetDeletionTime(),
-                                 .expiry_time = manifest.GetDeletionTime() + period});
+    listing.databases.push_back(
+        {.name = entry.name,
+         .primary_region = manifest.primary_region,
+         .token = {manifest.database_id, manifest.snapshot.commit.lsn},
+         .size_bytes = manifest.snapshot.GetSizeBytes(),
+         .deletion_time = manifest.GetDeletionTime(),
+         .expiry_time = manifest.GetDeletionTime() +
+                        GetRetentionPeriod(node.options.collection, manifest.policy),
+         .labels = manifest.policy.labels});
   }
   return listing;
 }
@@ -119,11 +126,11 @@ Result<DeletedDatabaseListing> ListRestorableDatabases(const NodeContext& node,
 Result<Manifest> FindRestorableManifest(const NodeContext& node, const std::string& name,
                                         std::optional<DatabaseId> database_id,
                                         const StoreContext& context) {
-  ASSIGN_OR_RETURN(const WallTime retention_start, ReadRetentionStart(node, context));
+  ASSIGN_OR_RETURN(const WallTime now, ReadRetentionClock(node, context));
   std::optional<Manifest> found;
   std::vector<DamagedManifest> damaged;
   const auto select_entry = [&](const DeletedManifest& entry) -> Status {
-    if (!entry.IsRestorable(retention_start)) return {};
+    if (!IsRestorable(node, entry, now)) return {};
     // They can belong to different tenants, so no default is safe.
     if (found) {
       return MakeError(ErrorCode::kInvalidArgument,

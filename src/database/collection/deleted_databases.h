@@ -13,10 +13,6 @@ struct DeletedManifest {
   Manifest manifest;
   // A purge has begun.
   bool is_purged = false;
-
-  bool IsRestorable(WallTime retention_start) const {
-    return !is_purged && manifest.GetDeletionTime() > retention_start;
-  }
 };
 
 struct DamagedManifest {

@@ -124,7 +124,8 @@ Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifes
                      "clock has misdated the commits of database {}: use a token",
                      ToSeconds(replacement_time - flush_start_time), source.database_name);
   }
-  ASSIGN_OR_RETURN(const WallTime retention_start, ReadRetentionStart(node, context));
+  ASSIGN_OR_RETURN(const WallTime retention_start,
+                   ReadRetentionStart(node, manifest.policy, context));
   if (replacement_time < retention_start) return MakeTargetError(source, kExpired);
   size_t size_bytes = 0;
   for (const RecordRef& record : point.records) size_bytes += record->payload.size();

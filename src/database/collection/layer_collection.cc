@@ -83,27 +83,35 @@ Result<bool> HasReturnedWithinGracePeriod(const CollectionContext& context,
          !context.HasElapsed(listing.objects.front().modified_time, context.options.grace_period);
 }
 
-// Returns an upper bound if the deleted manifest may be lost.
-Result<std::optional<WallTime>> FindRestorableDeletionTime(const CollectionContext& context,
-                                                           const DatabaseState& state) {
+// Whether the database is restorable, or was within the grace period. If its deleted manifest may
+// be lost, an upper bound replaces the deletion time.
+Result<bool> IsDeletedDatabaseRetained(const CollectionContext& context,
+                                       const DatabaseState& state) {
+  const auto is_retained = [&](WallTime deletion_time, const Manifest& last_manifest) {
+    const CollectionOptions& options = context.options;
+    const bool is_own = last_manifest.GetStorageId() == state.record.database_id;
+    return !context.HasElapsed(
+        deletion_time,
+        GetRetentionPeriod(options, is_own ? last_manifest.policy : DatabasePolicy()) +
+            options.grace_period);
+  };
   const std::string& name = state.record.name;
   const StorageId storage_id = state.record.database_id;
   ASSIGN_OR_RETURN(const std::optional<Manifest> deleted,
                    ReadDeletedManifest(context.store, MakeDeletedManifestPath(name, storage_id),
                                        context.request));
-  if (deleted) return deleted->GetDeletionTime();
+  if (deleted) return is_retained(deleted->GetDeletionTime(), *deleted);
   const Manifest& manifest = state.stored.manifest;
   ASSIGN_OR_RETURN(const bool has_marker,
                    HasObject(context.store, MakeDeletionMarkerPath(storage_id), context.request));
   // R1: the revocation time of the name's later databases is at least the deletion time.
-  if (has_marker) return manifest.GetRevocationTime();
+  if (has_marker) return is_retained(manifest.GetRevocationTime(), manifest);
   // Release 0.2.0 stores no marker. Its deleted manifest may be lost, unless a relocation or a
   // purge wrote the tombstone.
-  if (manifest.GetStorageId() != storage_id || manifest.location_hint) return std::nullopt;
+  if (manifest.GetStorageId() != storage_id || manifest.location_hint) return false;
   ASSIGN_OR_RETURN(const bool has_purge_hint,
                    HasObject(context.store, MakePurgeHintPath(name, storage_id), context.request));
-  if (has_purge_hint) return std::nullopt;
-  return manifest.GetDeletionTime();
+  return !has_purge_hint && is_retained(manifest.GetDeletionTime(), manifest);
 }
 
 // Returns whether no layer is pinned. `discard_fork` may be null.
@@ -185,7 +193,7 @@ Status CollectLiveDatabase(const CollectionContext& context, const DatabaseState
   const bool finds_orphans = scope != CollectionScope::kDroppedLayers;
   const Manifest& manifest = state.stored.manifest;
   const CollectionOptions& options = context.options;
-  const Duration period = options.retention_period + options.grace_period;
+  const Duration period = GetRetentionPeriod(options, manifest.policy) + options.grace_period;
   const bool is_idle =
       context.HasElapsed(manifest.snapshot.commit.commit_time, period, kIdlePeriodCount);
   const auto is_batch_complete = [&](const StoredSnapshot& snapshot) {
@@ -246,9 +254,8 @@ Status CollectDeletedDatabase(const CollectionContext& context, const DatabaseSt
   }
   ASSIGN_OR_RETURN(const bool has_returned, HasReturnedWithinGracePeriod(context, state));
   if (has_returned) return {};
-  ASSIGN_OR_RETURN(const auto deletion_time, FindRestorableDeletionTime(context, state));
-  if (deletion_time &&
-      !context.HasElapsed(*deletion_time, options.retention_period + options.grace_period)) {
+  ASSIGN_OR_RETURN(const bool is_retained, IsDeletedDatabaseRetained(context, state));
+  if (is_retained) {
     // Only an interrupted purge is continued.
     ASSIGN_OR_RETURN(const bool is_purged,
                      IsDatabasePurged(context.store, record.database_id, context.request));

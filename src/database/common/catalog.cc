@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "database/common/catalog_entry.h"
 #include "database/common/frozen_manifest.h"
+#include "database/common/monthly_usage.h"
 #include "database/common/retry.h"
 #include "runtime/sync.h"
 #include "storage/deleted_manifest.h"
@@ -140,13 +141,9 @@ std::unexpected<Error> MakeNameInUseError(std::string_view name) {
   return MakeError(ErrorCode::kAlreadyExists, "database {} already exists", name);
 }
 
-ObjectStore* Catalog::GetLikelyHome(const std::string& name) {
-  return remote_homes_.FindHint(name).value_or(&node_.GetLocalStore());
-}
-
 std::shared_ptr<WakePacks> Catalog::PrefetchWakePacks(const std::string& name) {
   std::shared_ptr<WakePacks> packs = node_.storage.CreateWakePacks(name);
-  packs->StartFetches(*GetLikelyHome(name));
+  packs->StartFetches(node_.GetLocalStore());
   return packs;
 }
 
@@ -262,6 +259,8 @@ Result<VersionedManifest> Catalog::PrepareTombstone(const std::string& home_regi
   } else {
     RETURN_IF_ERROR(CheckHomeManifest(node_.stores, name, entry, previous, context));
   }
+  if (!previous.manifest.usage_months.empty())
+    RETURN_IF_ERROR(ArchiveFinalUsage(node_.stores, name, context));
   const WallTime revocation_time = previous.manifest.GetRevocationTime();
   // Packs are stored by name, so the new database would keep and copy those of the deleted one.
   if (revocation_time > WallTime()) {
@@ -404,18 +403,6 @@ Result<VersionedManifest> Catalog::RegisterDatabase(const DatabaseRecord& record
     return VersionedManifest{manifest};
   }
   return MakeError(ErrorCode::kOutcomeUnknown, "{}", result.error().message);
-}
-
-Result<Catalog::NamePage> Catalog::ListNames(const std::string& start_after, size_t max_count,
-                                             const StoreContext& context) {
-  ASSIGN_OR_RETURN(const ObjectListing listing,
-                   ListPartitionedPaths(*node_.stores.default_store, MakeCatalogPath(""),
-                                        MakeCatalogPath(start_after), max_count, context));
-  NamePage page{.is_truncated = listing.is_truncated};
-  for (const ObjectInfo& object : listing.objects) {
-    page.names.push_back(object.key.substr(kCatalogPrefix.size()));
-  }
-  return page;
 }
 
 }  // namespace wakedb

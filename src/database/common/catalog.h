@@ -15,12 +15,6 @@ namespace wakedb {
 // manifest found without the catalog is authoritative. Thread-safe.
 class Catalog {
  public:
-  struct NamePage {
-    // Includes deleted databases.
-    std::vector<std::string> names;
-    bool is_truncated = false;
-  };
-
   explicit Catalog(const NodeContext& node) : node_(node) {}
 
   // Returns the live manifest, or kNotFound. In the home region this is one local GET.
@@ -41,7 +35,8 @@ class Catalog {
   // Corrects the local bucket's hint in the background.
   void RefreshLocationHint(const std::string& name);
 
-  // Starts to fetch the wake packs from the bucket that FindManifest() tries first.
+  // Starts to fetch the wake packs from the local bucket. Those of another bucket must wait for the
+  // manifest, which may not allow this region.
   std::shared_ptr<WakePacks> PrefetchWakePacks(const std::string& name);
 
   // Stores the record that must precede every other object of a new database.
@@ -64,13 +59,9 @@ class Catalog {
   // M4. Finishes that in the background, once for each relocation that this node sees.
   void FinishPastRelocation(const std::string& name, const Manifest& manifest);
 
-  Result<NamePage> ListNames(const std::string& start_after, size_t max_count,
-                             const StoreContext& context);
-
   void InvalidateLocation(const std::string& name) { remote_homes_.EraseHint(name); }
 
  private:
-  ObjectStore* GetLikelyHome(const std::string& name);
   Result<VersionedManifest> PrepareTombstone(const std::string& home_region,
                                              const std::string& name, const StoreContext& context);
   Result<VersionedManifest> ReserveName(const DatabaseRecord& record,

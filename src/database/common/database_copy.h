@@ -8,6 +8,7 @@
 #include "database/common/cpu_isolation.h"
 #include "database/common/node_context.h"
 #include "database/common/request_counter.h"
+#include "database/common/request_limiter.h"
 #include "database/common/revocation_tracker.h"
 #include "database/common/usage_meter.h"
 #include "runtime/runtime.h"
@@ -44,6 +45,15 @@ class alignas(64) DatabaseCopy {
     return CheckTokenIssueTime(name_, issue_time, revocation_time_);
   }
 
+  // Constant: a change of the policy closes the copy.
+  const DatabasePolicy& GetPolicy() const { return policy_; }
+  // Applies `max_requests_per_second`.
+  Status AdmitRequest() {
+    if (!request_limiter_.IsEnabled() || request_limiter_.TryTakeToken(GetTime())) return {};
+    return MakeError(ErrorCode::kOverloaded, "database {} exceeds max_requests_per_second={}",
+                     name_, policy_.max_requests_per_second.value_or(0));
+  }
+
   // Returns false if the copy is in use or already closing. Never suspends.
   virtual bool TryStartSleep() = 0;
 
@@ -68,23 +78,29 @@ class alignas(64) DatabaseCopy {
         name_(std::move(name)),
         id_(manifest.database_id),
         revocation_time_(manifest.revocation_time),
+        request_limiter_(manifest.policy.max_requests_per_second),
         transaction_mode_(manifest.transaction_mode),
         has_remote_home_(&node.stores.GetStore(manifest.home_region) != &node.GetLocalStore()),
         pages_(std::move(pages)),
-        connections_(manifest.snapshot.page_size, manifest.max_size_bytes, node.options.sql) {
+        connections_(manifest.snapshot.page_size, manifest.max_size_bytes, node.options.sql),
+        policy_(manifest.policy) {
     memory_charge_.SetAmount(kIdleBytes, name_);
   }
   ~DatabaseCopy() = default;
 
   const NodeContext& GetNode() const { return node_; }
   WorkTag GetBackgroundTag() const { return {WorkClass::kBackground, MakeTenantId(name_)}; }
-  bool IsIdle() const { return GetTime() - last_use_time_.load() >= node_.options.idle_timeout; }
+  bool IsIdle() const {
+    return GetTime() - last_use_time_.load() >=
+           policy_.idle_timeout.value_or(node_.options.idle_timeout);
+  }
 
  private:
   const NodeContext& node_;
   const std::string name_;
   const DatabaseId id_;
   const WallTime revocation_time_;
+  RequestLimiter request_limiter_;
   const TransactionMode transaction_mode_;
   const bool has_remote_home_;
   const std::shared_ptr<PageStore> pages_;
@@ -95,14 +111,21 @@ class alignas(64) DatabaseCopy {
   CpuIsolation isolation_{node_};
   std::atomic<TimePoint> last_use_time_ = GetTime();
   RequestCounter request_counter_;
+  const DatabasePolicy policy_;
 };
+
+// The policy that applies to the disk cache and the `cache_store` of `node`.
+inline DatabaseCachePolicy GetLocalCachePolicy(const NodeContext& node, const Manifest& manifest) {
+  return manifest.policy.AllowsRegion(node.GetLocalNode().region) ? manifest.cache_policy
+                                                                  : DatabaseCachePolicy::kNever;
+}
 
 inline std::shared_ptr<PageStore> OpenManifestPages(const NodeContext& node,
                                                     const Manifest& manifest,
                                                     std::shared_ptr<WakePacks> packs) {
   return node.storage.OpenPageStore(node.stores.GetStore(manifest.home_region),
                                     manifest.database_id, manifest.snapshot, std::move(packs),
-                                    manifest.cache_policy);
+                                    GetLocalCachePolicy(node, manifest));
 }
 
 }  // namespace wakedb

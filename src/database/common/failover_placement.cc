@@ -7,7 +7,7 @@
 namespace wakedb {
 
 NodeRef SelectFailoverNode(Membership& membership, std::string_view primary_region,
-                           std::string_view database_name) {
+                           const DatabasePolicy& policy, std::string_view database_name) {
   struct Candidate {
     NodeRef node;
     FailoverOffer offer;
@@ -17,7 +17,7 @@ NodeRef SelectFailoverNode(Membership& membership, std::string_view primary_regi
     const auto offer =
         std::ranges::find(status.failover_offers, primary_region, &FailoverOffer::region);
     if (offer != status.failover_offers.end() && status.IsServing() && !status.is_clock_ahead &&
-        !membership.IsSuspect(status.node->id)) {
+        !membership.IsSuspect(status.node->id) && policy.AllowsRegion(status.node->region)) {
       candidates.push_back({status.node, *offer});
     }
   }

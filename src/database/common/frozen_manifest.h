@@ -18,4 +18,9 @@ Result<bool> CommitRelocation(const RegionalStores& stores, const std::string& n
 Status FinishRelocation(const RegionalStores& stores, const std::string& name,
                         VersionedManifest frozen, const StoreContext& context);
 
+// Whether the database is outside the bucket of its primary region.
+inline bool NeedsRelocation(const RegionalStores& stores, const Manifest& manifest) {
+  return &stores.GetStore(manifest.home_region) != &stores.GetStore(manifest.primary_region);
+}
+
 }  // namespace wakedb

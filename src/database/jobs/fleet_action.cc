@@ -7,6 +7,8 @@ namespace {
 
 // Exceeds the timeouts of a deletion and a purge together.
 constexpr Duration kActionTimeout = 5min;
+constexpr Duration kMaxBacklogWait = 1s;
+constexpr Duration kBacklogPollInterval = 50ms;
 
 struct ActionMessage {
   FleetJobRequest request;
@@ -20,6 +22,11 @@ Status ApplyRequest(const FleetServices& services, const FleetJobRequest& reques
   const auto& [name, database_id, region] = database;
   if (database_id == DatabaseId())
     return MakeError(ErrorCode::kCorrupt, "the manifest of database {} is damaged", name);
+  // Tenants' wakes come first.
+  for (const TimePoint end_time = GetTime() + kMaxBacklogWait;
+       GetRuntime().HasWakeBacklog() && GetTime() < end_time;) {
+    SleepFor(AddJitter(kBacklogPollInterval));
+  }
   if (request.kind == FleetJobKind::kMigrate)
     return ApplyMigration(*services.open_session(name), name, database_id, request.migration);
   const auto administration = services.bind_administration({.database_id = database_id});

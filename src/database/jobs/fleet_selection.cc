@@ -1,15 +1,13 @@
 #include "database/jobs/fleet_selection.h"
 
 #include "database/collection/deleted_databases.h"
-#include "database/common/catalog_entry.h"
-#include "runtime/sync.h"
+#include "database/listing/database_scan.h"
 #include "store/partitioned_keys.h"
 
 namespace wakedb {
 namespace {
 
 constexpr size_t kPageSize = 1000;
-constexpr size_t kReadConcurrency = 128;
 
 struct StoredSelection {
   static constexpr ObjectFormat kFormat = {"WKJS", 1};
@@ -21,41 +19,22 @@ struct StoredSelection {
 
 std::string MakeSelectionPath(UniqueId id) { return "job-selections/" + id.ToString(); }
 
-bool MatchesRegion(const DatabaseSelector& selector, const std::string& primary_region) {
-  return selector.region.empty() || selector.region == primary_region;
-}
-
 }  // namespace
 
 Result<SelectionPage> SelectLiveDatabases(const NodeContext& node, Catalog& catalog,
                                           const DatabaseSelector& selector,
-                                          const std::string& cursor, const StoreContext& context) {
+                                          const std::string& cursor) {
+  // The first page is small, so that the job soon shows progress.
   ASSIGN_OR_RETURN(
-      const ObjectListing listing,
-      ListPartitionedPaths(*node.stores.default_store, MakeCatalogPath(selector.prefix),
-                           cursor.empty() ? "" : MakeCatalogPath(cursor), kPageSize, context));
-  SelectionPage page{std::vector<SelectedDatabase>(listing.objects.size())};
-  const auto get_name = [](const ObjectInfo& entry) {
-    return entry.key.substr(kCatalogPrefix.size());
-  };
-  const auto select_database = [&](size_t index) -> Status {
-    const std::string name = get_name(listing.objects[index]);
-    const Result<VersionedManifest> stored = catalog.FindManifest(name, context);
-    // A restorable tombstone must then be in the listing of the deleted databases.
-    if (stored.HasError(ErrorCode::kNotFound)) return catalog.FinishPendingChange(name, context);
-    // It may match, so it must be reported as failed.
-    if (stored.HasError(ErrorCode::kCorrupt)) {
-      page.databases[index] = {name};
-      return {};
-    }
-    RETURN_IF_ERROR(stored);
-    if (MatchesRegion(selector, stored->manifest.primary_region))
-      page.databases[index] = {name, stored->manifest.database_id, stored->manifest.primary_region};
-    return {};
-  };
-  RETURN_IF_ERROR(RunConcurrently(page.databases.size(), kReadConcurrency, select_database));
-  std::erase_if(page.databases, [](const SelectedDatabase& entry) { return entry.name.empty(); });
-  if (listing.is_truncated) page.next_cursor = get_name(listing.objects.back());
+      const DatabaseListing listing,
+      ScanDatabases(node, catalog, {selector}, cursor, cursor.empty() ? kPageSize : kMaxScanCount));
+  if (!listing.unreachable_regions.empty()) {
+    return MakeError(ErrorCode::kUnavailable, "the bucket of region {} is unreachable",
+                     listing.unreachable_regions.front());
+  }
+  SelectionPage page{.next_cursor = listing.next_cursor};
+  for (const DatabaseStatus& status : listing.databases)
+    page.databases.push_back({status.name, status.token.database_id, status.primary_region});
   return page;
 }
 
@@ -69,7 +48,7 @@ Result<SelectionPage> SelectRestorableDatabases(const NodeContext& node,
                                            kPageSize, context));
   SelectionPage page;
   for (const DeletedDatabaseStatus& status : listing.databases) {
-    if (status.name.starts_with(selector.prefix) && MatchesRegion(selector, status.primary_region))
+    if (selector.Matches(status.name, status.primary_region, status.labels))
       page.databases.push_back({status.name, status.token.database_id, status.primary_region});
   }
   if (listing.next_cursor && listing.next_cursor->starts_with(selector.prefix))

@@ -26,7 +26,7 @@ struct SelectionPage {
 // `cursor` is empty for the first page.
 Result<SelectionPage> SelectLiveDatabases(const NodeContext& node, Catalog& catalog,
                                           const DatabaseSelector& selector,
-                                          const std::string& cursor, const StoreContext& context);
+                                          const std::string& cursor);
 Result<SelectionPage> SelectRestorableDatabases(const NodeContext& node,
                                                 const DatabaseSelector& selector,
                                                 const std::string& cursor,

@@ -3,20 +3,22 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "database/jobs/migration.h"
+#include "database/listing/listing_service.h"
 
 namespace wakedb {
 namespace {
 
 constexpr size_t kMaxWorkerCount = 64;
-constexpr size_t kMaxConcurrency = 1024;
-constexpr size_t kDefaultConcurrencyPerNode = 4;
+constexpr size_t kMaxConcurrency = 4096;
+// An action mostly waits for the store (journal/fleet-jobs.md).
+constexpr size_t kDefaultConcurrencyPerNode = 32;
 
 Status ValidateRequest(const FleetJobRequest& request) {
-  const auto& [prefix, region, labels] = request.selector;
-  if (prefix.empty() && region.empty())
-    return MakeError(ErrorCode::kInvalidArgument, R"(the selector needs a "prefix" or a "region")");
-  if (!prefix.empty()) RETURN_IF_ERROR(ValidateName("prefix", prefix));
-  if (!region.empty()) RETURN_IF_ERROR(ValidateName("region", region));
+  if (request.selector == DatabaseSelector()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     R"(the selector needs a "prefix", a "region" or "labels")");
+  }
+  RETURN_IF_ERROR(ValidateSelector(request.selector));
   if (request.concurrency > kMaxConcurrency) {
     return MakeError(ErrorCode::kInvalidArgument, "concurrency must be at most {}, got {}",
                      kMaxConcurrency, request.concurrency);
@@ -34,10 +36,13 @@ Result<Job> FleetService::StartJob(FleetJobRequest request, const StoreContext& 
   RETURN_IF_ERROR(ValidateRequest(request));
   RETURN_IF_ERROR(node.RequireUpgradedCluster("a job", FormatLevel::kV4));
   if (request.concurrency == 0) {
+    const std::string& region = request.selector.region;
     const size_t node_count =
-        std::ranges::count(node.membership.ListNodes(), NodeState::kActive, &NodeStatus::state);
-    request.concurrency =
-        std::clamp<size_t>(kDefaultConcurrencyPerNode * node_count, 1, kMaxConcurrency);
+        std::ranges::count_if(node.membership.ListNodes(), [&](const NodeStatus& peer) {
+          return peer.IsServing() && (region.empty() || peer.node->region == region);
+        });
+    request.concurrency = std::clamp<size_t>(kDefaultConcurrencyPerNode * node_count,
+                                             kDefaultConcurrencyPerNode, kMaxConcurrency);
   }
   Job job{.id = GenerateUniqueId(),
           .creation_time = node.clock.GetCurrentTime(),

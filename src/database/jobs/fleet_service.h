@@ -23,6 +23,8 @@ class FleetService {
     return HandleFleetAction(services_, message);
   }
 
+  const FleetServices& GetServices() const { return services_; }
+
   // The JobStep of a fleet job.
   Status ResumeJob(const StoredJob& stored);
 

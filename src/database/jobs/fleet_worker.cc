@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kStepTimeout = 2min;
 // How long the retryable errors of one database are retried.
 constexpr Duration kDatabaseTimeout = 2min;
-// A batch starts no further database after this time, so that progress and cancellations show.
-constexpr Duration kBatchDuration = 2s;
+// No database starts later than this after the job was last read, so that a cancellation shows.
+constexpr Duration kCheckpointInterval = 2s;
 constexpr size_t kMaxErrorSize = 300;
 constexpr size_t kReadConcurrency = 64;
 
@@ -68,7 +68,7 @@ class FleetWorker {
     }
     const auto remaining =
         std::span(selection_).subspan(std::min<size_t>(position.offset, selection_.size()));
-    return position.phase == FleetPhase::kRunning ? RunBatch(task, remaining)
+    return position.phase == FleetPhase::kRunning ? RunActions(task, remaining)
                                                   : WaitForPurges(task, remaining);
   }
 
@@ -88,11 +88,11 @@ class FleetWorker {
     const FleetJobRequest& request = initial.request;
     const std::string& cursor = initial.position.cursor;
     const bool selects_live = initial.position.phase == FleetPhase::kSelectingLive;
-    ASSIGN_OR_RETURN(const SelectionPage page,
-                     selects_live ? SelectLiveDatabases(node_, services_.catalog, request.selector,
-                                                        cursor, MakeStepContext())
-                                  : SelectRestorableDatabases(node_, request.selector, cursor,
-                                                              MakeStepContext()));
+    ASSIGN_OR_RETURN(
+        const SelectionPage page,
+        selects_live
+            ? SelectLiveDatabases(node_, services_.catalog, request.selector, cursor)
+            : SelectRestorableDatabases(node_, request.selector, cursor, MakeStepContext()));
     std::optional<UniqueId> selection_id;
     if (!page.databases.empty() && !request.is_dry_run) {
       ASSIGN_OR_RETURN(selection_id,
@@ -132,35 +132,67 @@ class FleetWorker {
     position.offset = 0;
   }
 
-  Status RunBatch(const FleetTask& initial, std::span<const SelectedDatabase> databases) {
-    const TimePoint end_time = GetTime() + kBatchDuration;
+  Status RunAction(const FleetJobRequest& request, const SelectedDatabase& database) const {
+    Status status =
+        RetryUntilDeadline(GetTime() + kDatabaseTimeout, ErrorCode::kOutcomeUnknown,
+                           [&] { return RunFleetAction(services_, request, database); });
+    // It has been deleted since the selection, perhaps by an earlier attempt.
+    if (status || status.HasError(ErrorCode::kNotFound)) return {};
+    spdlog::warn("job_database_failed id={} database={} error={:?}", stored_.job.id.ToString(),
+                 database.name, status.error().message);
+    return status;
+  }
+
+  // The actions continue during each checkpoint, which counts those before the first running one.
+  Status RunActions(FleetTask current, std::span<const SelectedDatabase> databases) {
+    std::vector<std::optional<Status>> outcomes(databases.size());
+    Semaphore permits(current.request.concurrency);
+    size_t running_count = 0;
     size_t started_count = 0;
-    std::vector<JobFailure> failures;
-    TaskGroup fibers;
-    for (size_t index = 0; index < std::min(initial.request.concurrency, databases.size());
-         ++index) {
-      fibers.SpawnTask([&] {
-        while (started_count < databases.size() && (started_count == 0 || GetTime() < end_time)) {
-          const SelectedDatabase& database = databases[started_count++];
-          const Status status = RetryUntilDeadline(
-              GetTime() + kDatabaseTimeout, ErrorCode::kOutcomeUnknown,
-              [&] { return RunFleetAction(services_, initial.request, database); });
-          // It has been deleted since the selection, perhaps by an earlier attempt.
-          if (status || status.HasError(ErrorCode::kNotFound)) continue;
-          spdlog::warn("job_database_failed id={} database={} error={:?}",
-                       stored_.job.id.ToString(), database.name, status.error().message);
-          failures.push_back({database.name, status.error().message.substr(0, kMaxErrorSize)});
-        }
-      });
-    }
-    fibers.JoinAll();
-    return RecordStep(initial, [&](Job& job, FleetTask& task) {
-      job.done_count += started_count - failures.size();
-      job.failed_count += failures.size();
-      for (const JobFailure& failure : failures) {
-        if (task.failures.size() < kMaxListedDatabaseCount) task.failures.push_back(failure);
+    Future<std::monostate> last_end;
+    const FleetJobRequest request = current.request;
+    TaskGroup actions;
+    for (size_t recorded_count = 0;;) {
+      const TimePoint end_time = GetTime() + kCheckpointInterval;
+      while (started_count < databases.size() && GetTime() < end_time &&
+             permits.AcquirePermit(end_time)) {
+        ++running_count;
+        actions.SpawnTask([&, index = started_count++] {
+          outcomes[index] = RunAction(request, databases[index]);
+          permits.ReleasePermit();
+          if (--running_count == 0 && started_count == databases.size()) last_end.SetValue({});
+        });
       }
-      AdvancePosition(task.position, started_count);
+      if (running_count > 0) last_end.WaitForValue(end_time);
+      const auto unrecorded = std::span(outcomes).subspan(recorded_count);
+      const std::span ended(unrecorded.begin(),
+                            std::ranges::find_if(unrecorded, std::logical_not()));
+      RETURN_IF_ERROR(RecordOutcomes(current, databases.subspan(recorded_count), ended));
+      recorded_count += ended.size();
+      AdvancePosition(current.position, ended.size());
+      if (recorded_count == databases.size() || !stored_.job.IsRunning() ||
+          !IsOwnJob(stored_.job) ||
+          std::get<FleetTask>(stored_.job.task).position != current.position) {
+        return {};
+      }
+    }
+  }
+
+  Status RecordOutcomes(const FleetTask& initial, std::span<const SelectedDatabase> databases,
+                        std::span<const std::optional<Status>> outcomes) {
+    if (outcomes.empty() && !databases.empty()) {
+      ASSIGN_OR_RETURN(stored_, ReadJob(node_.stores, stored_.job.id, MakeStepContext()));
+      return {};
+    }
+    return RecordStep(initial, [&](Job& job, FleetTask& task) {
+      for (size_t index = 0; index < outcomes.size(); ++index) {
+        const Status& outcome = *outcomes[index];
+        ++(outcome ? job.done_count : job.failed_count);
+        if (outcome || task.failures.size() >= kMaxListedDatabaseCount) continue;
+        task.failures.push_back(
+            {databases[index].name, outcome.error().message.substr(0, kMaxErrorSize)});
+      }
+      AdvancePosition(task.position, outcomes.size());
     });
   }
 

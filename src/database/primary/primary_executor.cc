@@ -20,6 +20,22 @@ Error ValidateError(Primary& primary, Error error, TimePoint deadline) {
   return error;
 }
 
+Result<QueryAnswer> ExecuteWithoutWrites(const NodeContext& node, IndexRebuilder& index_rebuilder,
+                                         SessionBinding& binding, const ActiveQuery& query) {
+  // Its earlier programs would be repeated with write access.
+  if (!query.envelope.transaction_log.empty()) {
+    return MakeError(ErrorCode::kStreamExpired,
+                     "the stream's transaction was rolled back, because database {} has become "
+                     "read_only",
+                     binding.primary->GetName());
+  }
+  QueryRequest request = query.request;
+  request.is_read_only = true;
+  return ExecuteOnPrimary(
+      node, index_rebuilder, binding,
+      {query.envelope, request, query.result_sink, query.arrival_time, query.deadline});
+}
+
 }  // namespace
 
 Result<QueryAnswer> PrimaryExecutor::ExecuteQuery(std::shared_ptr<Primary> primary,
@@ -62,7 +78,13 @@ Result<QueryAnswer> PrimaryExecutor::ExecuteOnBinding(SessionBinding binding,
   binding.primary->GetRequestCounter().RecordRequest(query.arrival_time,
                                                      query.envelope.is_stateless_read);
   binding.primary->RecordUse(query.arrival_time);
-  Result<QueryAnswer> answer = ExecuteOnPrimary(node_, index_rebuilder_, binding, query);
+  // A refusal would roll back the session's transaction.
+  if (Status admitted = binding.primary->AdmitRequest(); !query.envelope.session.binding)
+    RETURN_IF_ERROR(admitted);
+  Result<QueryAnswer> answer =
+      !query.envelope.is_stateless_read && binding.primary->GetPolicy().is_read_only
+          ? ExecuteWithoutWrites(node_, index_rebuilder_, binding, query)
+          : ExecuteOnPrimary(node_, index_rebuilder_, binding, query);
   if (answer && binding.HasState()) {
     binding.expiry_time =
         GetTime() + (answer->response.is_in_transaction ? node_.options.idle_transaction_timeout

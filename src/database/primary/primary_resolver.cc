@@ -57,11 +57,14 @@ Result<NodeRef> FindOwnerNode(const NodeContext& node, const Owner& owner, TimeP
 }
 
 Result<NodeRef> PlacePrimary(const NodeContext& node, const std::string& region,
-                             const std::string& name) {
+                             const DatabasePolicy& policy, const std::string& name) {
   if (NodeRef placement = node.membership.GetPlacement(region, name)) return placement;
-  if (NodeRef substitute = SelectFailoverNode(node.membership, region, name)) return substitute;
-  return MakeError(ErrorCode::kUnavailable, "primary region {} of database {} has no active node",
-                   region, name);
+  if (NodeRef substitute = SelectFailoverNode(node.membership, region, policy, name))
+    return substitute;
+  return MakeError(
+      ErrorCode::kUnavailable, "primary region {} of database {} has no active node{}", region,
+      name,
+      policy.allowed_regions.empty() ? "" : ", and no other of its allowed_regions has taken over");
 }
 
 Result<NodeRef> FindPrimaryNode(const NodeContext& node, const std::string& name,
@@ -69,7 +72,7 @@ Result<NodeRef> FindPrimaryNode(const NodeContext& node, const std::string& name
   const std::optional<Owner>& owner = manifest.owner;
   if (!owner || BlocksMove(node, name, manifest) ||
       node.membership.IsStreamAbandoned(owner->region, owner->node_id, owner->stream_id, deadline))
-    return PlacePrimary(node, manifest.primary_region, name);
+    return PlacePrimary(node, manifest.primary_region, manifest.policy, name);
   return FindOwnerNode(node, *owner, deadline);
 }
 
@@ -340,7 +343,8 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
   const NodeInfo& local_node = node_.GetLocalNode();
   const bool is_foreign = manifest.primary_region != local_node.region && !has_own_claim;
   if (is_foreign || primaries_.IsDraining()) {
-    ASSIGN_OR_RETURN(NodeRef remote, PlacePrimary(node_, manifest.primary_region, name));
+    ASSIGN_OR_RETURN(NodeRef remote,
+                     PlacePrimary(node_, manifest.primary_region, manifest.policy, name));
     if (remote->id != local_node.id || primaries_.IsDraining())
       return PrimaryLocation{.remote_node = std::move(remote)};
   }

@@ -156,9 +156,9 @@ class PrimaryResolver {
 Result<NodeRef> FindOwnerNode(const NodeContext& node, const Owner& owner, TimePoint deadline);
 
 // Returns the node that should wake a database of `region`, or kUnavailable. It is in another
-// region while that one is dead.
+// allowed region while that one is dead.
 Result<NodeRef> PlacePrimary(const NodeContext& node, const std::string& region,
-                             const std::string& name);
+                             const DatabasePolicy& policy, const std::string& name);
 // Returns the live owner, or else the node that would wake the database or take it over.
 Result<NodeRef> FindPrimaryNode(const NodeContext& node, const std::string& name,
                                 const Manifest& manifest, TimePoint deadline);

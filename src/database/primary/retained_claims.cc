@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
+#include "database/common/monthly_usage.h"
 #include "database/common/retry.h"
 #include "storage/manifest_cache.h"
 
@@ -130,7 +131,7 @@ Status RetainedClaims::StoreRelease(const RetainedClaim& claim, TimePoint deadli
                      cached ? Result<VersionedManifest>(*std::exchange(cached, std::nullopt))
                             : ReadManifest(store, claim.name, context));
     if (!claim.IsShownBy(stored.manifest)) return {};
-    stored.manifest.usage = claim.usage;
+    SetTotalUsage(node_, claim.usage, stored.manifest);
     RemoveOwner(stored.manifest);
     ASSIGN_OR_RETURN(stored, SwapManifest(store, claim.name, std::move(stored), context));
     node_.storage.GetManifestCache().StoreManifest(claim.name, stored);

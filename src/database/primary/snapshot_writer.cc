@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "database/common/monthly_usage.h"
 #include "database/common/retry.h"
 #include "storage/compaction_policy.h"
 #include "storage/manifest_cache.h"
@@ -34,7 +35,8 @@ SnapshotWriter::SnapshotWriter(const NodeContext& node, const DatabaseCopy& data
       is_foreign_(manifest.manifest.primary_region != node.GetLocalNode().region),
       has_changed_settings_(
           is_foreign_ &&
-          node.membership.GetPlacement(manifest.manifest.primary_region, database.GetName())),
+          (!manifest.manifest.policy.AllowsRegion(node.GetLocalNode().region) ||
+           node.membership.GetPlacement(manifest.manifest.primary_region, database.GetName()))),
       usage_checkpoint_time_(resumed != nullptr ? resumed->usage_checkpoint_time : kNoDeadline),
       other_usage_(resumed != nullptr ? resumed->usage : manifest.manifest.usage),
       stored_(std::move(manifest)) {}
@@ -189,8 +191,7 @@ Status SnapshotWriter::CheckpointUsage() {
 
 bool SnapshotWriter::UpdateUsage(Manifest& manifest) {
   usage_checkpoint_time_ = GetTime() + kUsageCheckpointInterval;
-  const Usage usage = GetTotalUsage();
-  return std::exchange(manifest.usage, usage) != usage;
+  return SetTotalUsage(node_, GetTotalUsage(), manifest);
 }
 
 Status SnapshotWriter::ReleaseEpoch(const std::function<void()>& end_lease) {
@@ -240,6 +241,7 @@ void SnapshotWriter::AdoptManifestLocked(VersionedManifest current) {
       current.manifest.max_size_bytes != stored_.manifest.max_size_bytes ||
       current.manifest.cache_policy != stored_.manifest.cache_policy ||
       current.manifest.transaction_mode != stored_.manifest.transaction_mode ||
+      current.manifest.policy != stored_.manifest.policy ||
       current.manifest.revocation_time != stored_.manifest.revocation_time) {
     has_changed_settings_ = true;
   }

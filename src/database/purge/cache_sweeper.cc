@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "database/common/region_restriction.h"
 #include "database/purge/purged_ids.h"
 #include "storage/cache/disk_cache.h"
 
@@ -15,6 +16,7 @@ constexpr Duration kRetryInterval = 10s;
 // For a node that its peers took for down without its noticing.
 constexpr Duration kSweepInterval = 1h;
 constexpr Duration kSweepTimeout = 5min;
+constexpr size_t kReadConcurrency = 8;
 
 // A purge stores its ids before it tells any node.
 Status RemovePurgedFiles(const NodeContext& node, DiskCache& disk) {
@@ -34,14 +36,34 @@ Status RemovePurgedFiles(const NodeContext& node, DiskCache& disk) {
   return {};
 }
 
-void SweepAfterAbsences(const NodeContext& node, StreamManager& streams, DiskCache& disk) {
+Status RemoveDisallowedFiles(const NodeContext& node, Catalog& catalog, DiskCache& disk) {
+  if (disk.ListDatabases().empty()) return {};
+  const StoreContext context{GetTime() + kSweepTimeout, StorePriority::kBackground};
+  std::vector<CacheSummary> summaries;
+  const auto visit_id = [&](DatabaseId id) {
+    if (auto summary = disk.FindSummary(id)) summaries.push_back(*std::move(summary));
+  };
+  RETURN_IF_ERROR(VisitRestrictedDatabases(node.stores, visit_id, context));
+  return RunConcurrently(summaries.size(), kReadConcurrency, [&](size_t index) -> Status {
+    const CacheSummary& summary = summaries[index];
+    const auto stored = catalog.FindManifest(summary.name, context);
+    if (!stored && IsRetryable(stored.error().code)) RETURN_IF_ERROR(stored);
+    const bool is_allowed = stored && stored->manifest.database_id == summary.database_id &&
+                            stored->manifest.policy.AllowsRegion(node.GetLocalNode().region);
+    return is_allowed ? Status() : EraseLocalCopies(node, summary.database_id, context.deadline);
+  });
+}
+
+void SweepAfterAbsences(const NodeContext& node, Catalog& catalog, StreamManager& streams,
+                        DiskCache& disk) {
   const auto get_presence = [&] {
     return std::tuple(streams.GetLiveStreamId(), GetRuntime().DetectLastPauseEnd(),
                       node.membership.HasHeartbeatStopped(node.GetLocalNode().id));
   };
   while (true) {
     const auto presence = get_presence();
-    const Status swept = RemovePurgedFiles(node, disk);
+    Status swept = RemovePurgedFiles(node, disk);
+    if (swept) swept = RemoveDisallowedFiles(node, catalog, disk);
     if (!swept) spdlog::warn("disk_cache_sweep_failed error={:?}", swept.error().message);
     const TimePoint start_time = GetTime();
     // Peers learn of a return a little later than the node itself.
@@ -53,17 +75,17 @@ void SweepAfterAbsences(const NodeContext& node, StreamManager& streams, DiskCac
 
 }  // namespace
 
-void StartDiskCache(const NodeContext& node, StreamManager& streams) {
+void StartDiskCache(const NodeContext& node, Catalog& catalog, StreamManager& streams) {
   DiskCache* const disk = node.storage.GetDiskCache();
   if (disk == nullptr) return;
   const auto started = std::make_shared<Future<std::monostate>>();
   SpawnFiberOnAnyWorker(
-      [&node, &streams, disk, started] {
+      [&node, &catalog, &streams, disk, started] {
         for (; node.GetFormatLevel() < FormatLevel::kV4; SleepFor(kPollInterval))
           started->SetValue({});
         disk->StartCache();
         started->SetValue({});
-        SweepAfterAbsences(node, streams, *disk);
+        SweepAfterAbsences(node, catalog, streams, *disk);
       },
       {WorkClass::kBackground});
   started->WaitForValue(GetTime() + kMaxStartDelay);

@@ -76,7 +76,8 @@ Result<LayerSizes> ObjectCopier::ListNeededObjects(const Manifest& manifest,
 }
 
 Result<StoredSnapshot> ObjectCopier::FindOldestSnapshot(const Manifest& manifest) {
-  ASSIGN_OR_RETURN(const WallTime retention_start, ReadRetentionStart(node_, MakeStepContext()));
+  ASSIGN_OR_RETURN(const WallTime retention_start,
+                   ReadRetentionStart(node_, manifest.policy, MakeStepContext()));
   const auto is_retained = [&](Lsn, WallTime time) { return time >= retention_start; };
   HistoryCursor cursor{manifest.snapshot};
   RETURN_IF_ERROR(

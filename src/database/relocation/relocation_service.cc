@@ -64,9 +64,9 @@ void RelocationService::SendRequest(const std::string& name, const Manifest& man
     const TimePoint deadline = GetTime() + node_.options.request_timeout;
     const bool has_local_owner =
         manifest.owner && manifest.owner->region == manifest.primary_region;
-    const Result<NodeRef> peer = has_local_owner
-                                     ? FindPrimaryNode(node_, name, manifest, deadline)
-                                     : PlacePrimary(node_, manifest.primary_region, name);
+    const Result<NodeRef> peer =
+        has_local_owner ? FindPrimaryNode(node_, name, manifest, deadline)
+                        : PlacePrimary(node_, manifest.primary_region, manifest.policy, name);
     if (!peer) return;
     if ((*peer)->id == node_.GetLocalNode().id) return EnqueueDatabase(name, skips_delay);
     std::ignore =

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "database/common/frozen_manifest.h"
 #include "database/primary/primary_resolver.h"
 #include "database/relocation/object_copier.h"
 
@@ -70,10 +71,5 @@ class RelocationService {
   std::multimap<TimePoint, std::string> queue_ ABSL_GUARDED_BY(mutex_);
   size_t running_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
-
-// Whether the database is outside the bucket of its primary region.
-inline bool NeedsRelocation(const RegionalStores& stores, const Manifest& manifest) {
-  return &stores.GetStore(manifest.home_region) != &stores.GetStore(manifest.primary_region);
-}
 
 }  // namespace wakedb

@@ -237,6 +237,7 @@ class Publisher {
     }
     if (!primary || primary->GetId() != request.database_id ||
         primary->GetRevocationTime() > request.revocation_time ||
+        !primary->GetPolicy().AllowsRegion(channel_.GetPeer().region) ||
         primary->GetPages().GetBase()->lineage.storage_id != request.storage_id)
       return SendMessage(EndMessage{request.id});
     const auto subscription =

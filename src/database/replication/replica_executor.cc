@@ -149,6 +149,8 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
     ahead_count.Increment();
     return std::nullopt;
   }
+  if (Status admitted = replica->AdmitRequest(); !admitted)
+    return std::make_optional<Result<QueryAnswer>>(std::unexpected(std::move(admitted).error()));
   replica->GetRequestCounter().RecordRequest(query.arrival_time, /*is_read=*/true);
   bool has_streamed = false;
   const auto write_events = [&](std::string_view events) -> Status {

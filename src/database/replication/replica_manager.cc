@@ -2,6 +2,8 @@
 
 #include "base/metrics.h"
 #include "database/common/admission_controller.h"
+#include "database/common/monthly_usage.h"
+#include "database/common/region_restriction.h"
 #include "database/takeover/inherited_tail.h"
 
 namespace wakedb {
@@ -19,6 +21,7 @@ constexpr uint64_t kMinReservedReadBytes = 32 * kKiB;
 
 void ReplicaManager::StartReplica(const std::string& name, bool is_hot) {
   if (feeds_.GetSize() >= node_.options.max_replicas || feeds_.FindEntry(name)) return;
+  if (GetTime() < retry_times_.FindHint(name).value_or(TimePoint::min())) return;
   if (!AllowsOptionalWork(node_)) return;
   const auto feed = std::make_shared<Feed>();
   feed->is_hot = is_hot;
@@ -32,12 +35,16 @@ void ReplicaManager::StartReplica(const std::string& name, bool is_hot) {
 void ReplicaManager::EndFeed(const std::string& name, const std::shared_ptr<Feed>& feed) {
   const bool delays_restart = feed->replica && feed->replica->IsClosedForMemory();
   const TimePoint restart_time = GetTime() + kRestartDelay;
+  const bool is_disallowed = feed->is_disallowed;
+  if (is_disallowed) retry_times_.StoreHint(name, restart_time);
   replicas_.EraseEntry(name, feed->replica);
   if (!delays_restart) feeds_.EraseEntry(name, feed);
   if (!feed->replica) return;
   const DatabaseId id = feed->replica->GetId();
   const Usage usage = feed->replica->GetUnreportedUsage();
   *feed = {};  // Frees the replica before the waits.
+  // The notice of the restriction may have missed this node, or preceded the replica.
+  if (is_disallowed) std::ignore = EraseLocalCopies(node_, id, TimePoint::min());
   StoreUsageIfUnowned(name, id, usage);
   if (!delays_restart) return;
   SleepUntil(restart_time);
@@ -68,7 +75,7 @@ bool ReplicaManager::StoreUsageIfUnowned(const std::string& name, DatabaseId id,
   const StoreContext context{GetTime() + node_.options.request_timeout, StorePriority::kBackground};
   Result<VersionedManifest> stored = catalog_.FindManifest(name, context);
   if (!stored || stored->manifest.owner || stored->manifest.database_id != id) return false;
-  stored->manifest.usage += usage;
+  SetTotalUsage(node_, stored->manifest.usage + usage, stored->manifest);
   stored =
       SwapManifest(node_.stores.GetStore(stored->manifest.home_region), name, *stored, context);
   return stored || stored.HasError(ErrorCode::kOutcomeUnknown);
@@ -76,25 +83,29 @@ bool ReplicaManager::StoreUsageIfUnowned(const std::string& name, DatabaseId id,
 
 Status ReplicaManager::RefreshManifest(const std::string& name, Feed& feed) {
   const TimePoint read_time = GetTime();
-  std::shared_ptr<WakePacks> packs = feed.replica ? nullptr : catalog_.PrefetchWakePacks(name);
   ASSIGN_OR_RETURN(VersionedManifest stored,
                    catalog_.FindManifest(name, {read_time + node_.options.request_timeout}));
   Manifest& manifest = stored.manifest;
   const NodeInfo& local_node = node_.GetLocalNode();
   const bool is_redundant = (manifest.owner && manifest.owner->node_id == local_node.id) ||
                             (!feed.is_hot && manifest.primary_region == local_node.region);
-  // R3 and M6: a replica's revocation time, bucket and transaction mode are constant, so the next
-  // read starts a new replica.
+  feed.is_disallowed = !manifest.policy.AllowsRegion(local_node.region);
+  // R3 and M6: a replica's revocation time, bucket and settings are constant, so the next read
+  // starts a new replica.
   const bool is_outdated =
       feed.replica && (feed.manifest.GetStorageId() != manifest.GetStorageId() ||
                        feed.replica->GetTransactionMode() != manifest.transaction_mode ||
+                       feed.replica->GetPolicy() != manifest.policy ||
                        feed.replica->GetRevocationTime() != manifest.revocation_time);
-  if (is_redundant || is_outdated) {
+  if (is_redundant || is_outdated || feed.is_disallowed) {
     return MakeError(ErrorCode::kPreconditionFailed, "database {} needs no replica here", name);
   }
-  if (!feed.replica)
+  // The packs hold rows, so they are not fetched before the manifest has allowed this region.
+  if (!feed.replica) {
     feed.replica = replicas_.InsertEntry(
-        name, std::make_shared<Replica>(node_, name, manifest, std::move(packs)));
+        name,
+        std::make_shared<Replica>(node_, name, manifest, node_.storage.CreateWakePacks(name)));
+  }
   if (manifest.epoch != feed.manifest.epoch || manifest.owner != feed.manifest.owner)
     feed.follower.reset();
   // Skipping to a snapshot drops the cached pages, so a follower first tries to reach it by a

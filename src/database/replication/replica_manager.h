@@ -32,6 +32,8 @@ class ReplicaManager {
   // The state of the fiber that feeds one replica.
   struct Feed {
     bool is_hot = false;
+    // The last manifest does not allow this node's region.
+    bool is_disallowed = false;
     std::shared_ptr<Replica> replica;
     Manifest manifest;
     // Set while the replica is cut off from the owner in `manifest`.
@@ -55,6 +57,8 @@ class ReplicaManager {
   Subscriber subscriber_;
   NameTable<Feed> feeds_;
   NameTable<Replica> replicas_;
+  // Until when a database that does not allow this region gets no further attempt.
+  HintCache<TimePoint> retry_times_;
 
   const std::shared_ptr<ChunkBudget> chunk_budget_ =
       CreateChunkBudget(node_.options.memory_limit_bytes);

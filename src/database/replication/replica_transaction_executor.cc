@@ -45,12 +45,15 @@ class ReplicaTransactionExecutor::Rowids final : public RowidSource {
 
 std::optional<Result<QueryOutcome>> ReplicaTransactionExecutor::TryOpenTransaction(
     std::shared_ptr<Replica> replica, const ActiveQuery& query) {
-  if (!IsConcurrent(ClassifyOpeningProgram(query.request.program), replica->GetTransactionMode()))
+  if (replica->GetPolicy().is_read_only ||
+      !IsConcurrent(ClassifyOpeningProgram(query.request.program), replica->GetTransactionMode()))
     return std::nullopt;
   replica->RecordUse(query.arrival_time);
   Binding binding{std::move(replica)};
   // Without a subscription it gets no rowids.
   if (!binding.replica->IsSubscribed() || !binding.session_charge.GrowTo(1)) return std::nullopt;
+  if (Status admitted = binding.replica->AdmitRequest(); !admitted)
+    return std::make_optional<Result<QueryOutcome>>(std::unexpected(std::move(admitted).error()));
   RowidPool& pool = binding.replica->GetRowidPool();
   pool.RefillBlocks();
   auto rowids = std::make_unique<Rowids>(pool);

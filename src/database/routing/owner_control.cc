@@ -51,11 +51,23 @@ struct OwnerControl::Request {
   // For kDropCache.
   std::optional<RevocationNotice> notice;
   bool includes_disks = false;
+  // For a deletion: RequestConditions::expiry_time.
+  std::optional<WallTime> expiry_time;
 
   WAKEDB_FIELDS(operation, database_name, database_id)
   WAKEDB_FIELDS_V3(observed_epoch, notice)
-  WAKEDB_FIELDS_V4(includes_disks)
+  WAKEDB_FIELDS_V4(includes_disks, expiry_time)
 };
+
+Status CheckMayDelete(const std::string& name, const DatabasePolicy& policy,
+                      std::optional<WallTime> expiry_time) {
+  if (policy.has_delete_protection) {
+    return MakeError(ErrorCode::kAlreadyExists,
+                     "database {} has delete_protection: set that to false first", name);
+  }
+  if (!expiry_time || (policy.expiry_time && policy.expiry_time <= expiry_time)) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "database {} has not expired", name);
+}
 
 Result<VersionedManifest> OwnerControl::FlushDatabase(const std::string& name, TimePoint deadline) {
   return RetryUntilDeadline(deadline, ErrorCode::kUnavailable, [&]() -> Result<VersionedManifest> {
@@ -87,7 +99,8 @@ Result<VersionedManifest> OwnerControl::ReleaseDatabase(const std::string& name,
 
 void OwnerControl::ReleaseClaimingPrimary(const std::string& name, const Manifest& manifest,
                                           TimePoint deadline) {
-  const NodeRef placement = PlacePrimary(node_, manifest.primary_region, name).value_or(nullptr);
+  const NodeRef placement =
+      PlacePrimary(node_, manifest.primary_region, manifest.policy, name).value_or(nullptr);
   // Without a primary there, kSleep would first wake the database.
   if (placement && SendRequest(*placement, {ControlOperation::kInspect, name, manifest.database_id},
                                GetTime() + kInspectTimeout)) {
@@ -97,7 +110,8 @@ void OwnerControl::ReleaseClaimingPrimary(const std::string& name, const Manifes
 }
 
 Status OwnerControl::DeleteDatabase(const std::string& name, Manifest& latest, DeletionMode mode,
-                                    TimePoint deadline, const std::stop_token& stop_token) {
+                                    TimePoint deadline, const RequestConditions& conditions) {
+  const std::stop_token& stop_token = conditions.stop_token;
   const auto delete_database = [&]() -> Status {
     Result<VersionedManifest> stored = catalog_.FindManifest(name, MakeLookupContext(deadline));
     if (stored.HasError(ErrorCode::kNotFound)) return {};
@@ -105,6 +119,7 @@ Status OwnerControl::DeleteDatabase(const std::string& name, Manifest& latest, D
     Manifest& manifest = stored->manifest;
     if (manifest.database_id != latest.database_id) return {};
     latest = manifest;
+    RETURN_IF_ERROR(CheckMayDelete(name, manifest.policy, conditions.expiry_time));
     // After the read, so that the caller was still waiting while the manifest was current.
     RETURN_IF_ERROR(CheckNotCancelled(stop_token));
     if (manifest.owner) {
@@ -117,7 +132,7 @@ Status OwnerControl::DeleteDatabase(const std::string& name, Manifest& latest, D
         Status sent = SendToOwner(name, manifest,
                                   is_permanent ? ControlOperation::kDeletePermanently
                                                : ControlOperation::kDeleteRestorably,
-                                  deadline, stop_token);
+                                  deadline, conditions);
         if (sent.HasError(ErrorCode::kCorrupt))
           sent.error().message += " (a deletion with purge does not read the database)";
         // An earlier attempt can have deleted the database since the manifest was read.
@@ -136,7 +151,8 @@ Status OwnerControl::DeleteDatabase(const std::string& name, Manifest& latest, D
 }
 
 bool OwnerControl::WaitForPendingClaim(const std::string& name, const Manifest& manifest) {
-  const NodeRef placement = PlacePrimary(node_, manifest.primary_region, name).value_or(nullptr);
+  const NodeRef placement =
+      PlacePrimary(node_, manifest.primary_region, manifest.policy, name).value_or(nullptr);
   return placement && !node_.membership.IsSuspect(placement->id) &&
          SendRequest(*placement, {ControlOperation::kWaitForClaim, name, manifest.database_id},
                      GetTime() + kInspectTimeout);
@@ -162,6 +178,14 @@ Status OwnerControl::DropCaches(const std::string& name, DatabaseId database_id,
   return SendToActiveNodes(request, deadline);
 }
 
+Status OwnerControl::DropDisallowedCaches(const std::string& name, const Manifest& manifest,
+                                          TimePoint deadline) {
+  if (manifest.policy.allowed_regions.empty()) return {};
+  Request request{ControlOperation::kDropCache, name, manifest.database_id};
+  request.includes_disks = true;
+  return SendToActiveNodes(request, deadline, manifest.policy.allowed_regions);
+}
+
 Result<std::vector<std::string>> OwnerControl::EraseCaches(const std::string& name,
                                                            DatabaseId database_id,
                                                            TimePoint deadline) {
@@ -176,13 +200,16 @@ Result<std::vector<std::string>> OwnerControl::EraseCaches(const std::string& na
   return std::vector(absent_ids.begin(), absent_ids.end());
 }
 
-Status OwnerControl::SendToActiveNodes(const Request& request, TimePoint deadline) {
+Status OwnerControl::SendToActiveNodes(const Request& request, TimePoint deadline,
+                                       std::span<const std::string> skipped_regions) {
   const std::vector<NodeStatus> nodes = node_.membership.ListNodes();
   // One node's failure must not keep the request from the others.
   Status status;
   TaskGroup calls;
   for (const NodeStatus& peer : nodes) {
-    if (peer.state != NodeState::kActive) continue;
+    if (peer.state != NodeState::kActive ||
+        std::ranges::count(skipped_regions, peer.node->region) > 0)
+      continue;
     calls.SpawnTask([&] {
       const auto send_request = [&]() -> Status {
         // The node may have restarted with another address, or left, since the last attempt.
@@ -404,10 +431,11 @@ Status OwnerControl::FenceDownNode(const NodeInfo& peer, TimePoint deadline) {
 
 Status OwnerControl::SendToOwner(const std::string& name, const Manifest& manifest,
                                  ControlOperation operation, TimePoint deadline,
-                                 const std::stop_token& stop_token) {
+                                 const RequestConditions& conditions) {
   ASSIGN_OR_RETURN(const NodeRef target, FindPrimaryNode(node_, name, manifest, deadline));
-  RETURN_IF_ERROR(SendRequest(*target, {operation, name, manifest.database_id, manifest.epoch},
-                              deadline, stop_token));
+  Request request{operation, name, manifest.database_id, manifest.epoch};
+  request.expiry_time = conditions.expiry_time;
+  RETURN_IF_ERROR(SendRequest(*target, request, deadline, conditions.stop_token));
   return {};
 }
 
@@ -523,9 +551,12 @@ Status OwnerControl::ControlPrimary(const Request& request, const std::stop_toke
   } else if (request.operation == ControlOperation::kDeletePermanently) {
     mode = Primary::ReleaseMode::kDeletePermanently;
   }
-  // This node dates the tombstone, and so the revocation.
-  if (mode != Primary::ReleaseMode::kSleep)
+  if (mode != Primary::ReleaseMode::kSleep) {
+    // The settings may have changed since the caller read them.
+    RETURN_IF_ERROR(CheckMayDelete(primary->GetName(), primary->GetPolicy(), request.expiry_time));
+    // This node dates the tombstone, and so the revocation.
     RETURN_IF_ERROR(SynchronizeRevocationClock(node_, deadline));
+  }
   RETURN_IF_ERROR(CheckNotCancelled(stop_token));
   primary->StartRelease(mode);
   RETURN_IF_ERROR(primary->WaitForState(Primary::State::kClosed, deadline));

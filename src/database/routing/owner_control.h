@@ -37,6 +37,10 @@ struct OwnerStatus {
   WAKEDB_FIELDS_V2(usage)
 };
 
+// Fails if `policy` has delete protection, or has not expired by `expiry_time` if that is set.
+Status CheckMayDelete(const std::string& name, const DatabasePolicy& policy,
+                      std::optional<WallTime> expiry_time);
+
 // Carries administrative operations to the node that must perform them. Thread-safe.
 class OwnerControl {
  public:
@@ -60,9 +64,9 @@ class OwnerControl {
   Result<VersionedManifest> ReleaseDatabase(const std::string& name, const Manifest& manifest,
                                             TimePoint deadline, bool may_compact = false);
   // Deletes the database of `latest`, and sets that to the last live manifest that it reads. Starts
-  // no attempt once `stop_token` is stopped.
+  // no attempt once the stop token of `conditions` is stopped.
   Status DeleteDatabase(const std::string& name, Manifest& latest, DeletionMode mode,
-                        TimePoint deadline, const std::stop_token& stop_token);
+                        TimePoint deadline, const RequestConditions& conditions);
 
   // A wake answers reads before its claim is stored, so `manifest` can lack an owner although a
   // primary exists. Releases that primary if it is on the node that placement selects and answers.
@@ -77,6 +81,9 @@ class OwnerControl {
   // Drops the replicas and cached data of the database on every live node.
   Status DropCaches(const std::string& name, DatabaseId database_id, bool includes_disks,
                     TimePoint deadline);
+  // The same, with the disks, in the regions that the manifest does not allow.
+  Status DropDisallowedCaches(const std::string& name, const Manifest& manifest,
+                              TimePoint deadline);
   // R6: gives `notice` to every reachable node, which also drops its caches. R5 covers the others,
   // which RevocationTracker::FindMissedNotice() then returns.
   void BroadcastNotice(const std::string& name, DatabaseId database_id,
@@ -109,8 +116,9 @@ class OwnerControl {
   Result<std::string> SendRequest(const NodeInfo& target, const Request& request,
                                   TimePoint deadline, const std::stop_token& stop_token = {});
   Status SendToOwner(const std::string& name, const Manifest& manifest, ControlOperation operation,
-                     TimePoint deadline, const std::stop_token& stop_token = {});
-  Status SendToActiveNodes(const Request& request, TimePoint deadline);
+                     TimePoint deadline, const RequestConditions& conditions = {});
+  Status SendToActiveNodes(const Request& request, TimePoint deadline,
+                           std::span<const std::string> skipped_regions = {});
   // Returns the live streams of the nodes that never owned the database.
   Result<std::vector<StreamId>> PreparePurge(const std::string& name, DatabaseId database_id,
                                              std::span<ObjectStore* const> stores,
