@@ -19,7 +19,6 @@ namespace wakedb {
 namespace {
 
 constexpr Duration kHeapTuningInterval = 200ms;
-constexpr Duration kCredentialsRenewalInterval = 5s;
 
 struct ServeCommand {
   ServeConfig config;
@@ -47,20 +46,6 @@ Status LoadSettings(const ServeCommand& command) {
   return {};
 }
 
-// After an error, the previous credentials stay in use.
-void RenewCredentialsPeriodically(const BucketConfig& buckets) {
-  while (true) {
-    SleepFor(kCredentialsRenewalInterval);
-    Result<S3Credentials> credentials;
-    RunBlocking([&] { credentials = ReadCredentialsFile(buckets); });
-    if (credentials) {
-      buckets.default_bucket.renewable_credentials->SetCredentials(std::move(*credentials));
-    } else {
-      spdlog::warn("credentials_renewal_failed error={:?}", credentials.error().message);
-    }
-  }
-}
-
 void TuneHeapPeriodically(const ServeConfig& config, const AllocatorHooks& allocator) {
   for (;; SleepFor(kHeapTuningInterval)) {
     allocator.tune_heap(GetRuntime().ReadResidentBytes(), config.node.database.memory_limit_bytes,
@@ -77,7 +62,12 @@ Status ServeUntilSignal(const ServeConfig& config, const BucketConfig& buckets) 
   if (!config.cache_directory.empty() && storage.cache_bytes > 0) {
     ASSIGN_OR_RETURN(storage.cache_directory, OpenRealCacheDirectory(config.cache_directory));
   }
-  if (!buckets.credentials_path.empty()) SpawnFiber([&] { RenewCredentialsPeriodically(buckets); });
+  if (buckets.credential_source) {
+    RETURN_IF_ERROR(StartCredentialRenewal(*buckets.credential_source,
+                                           buckets.default_bucket.renewable_credentials,
+                                           GetTime() + options.start_timeout));
+  }
+  for (const auto& tls : config.tls_contexts) SpawnFiber([tls] { tls->ReloadPeriodically(); });
   ASSIGN_OR_RETURN(RegionalStores stores, OpenCheckedStores(config, buckets, storage.cache_store));
   ASSIGN_OR_RETURN(const std::shared_ptr<Node> node, StartNode(options, std::move(stores)));
   WaitForTerminationSignal();

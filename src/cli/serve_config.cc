@@ -189,7 +189,7 @@ Status ResolveAuthentication(ServeConfig& config) {
 }
 
 // Returns null if `options` is empty.
-Result<std::shared_ptr<TlsContext>> LoadTlsContext(std::string_view setting_prefix,
+Result<std::shared_ptr<TlsContext>> LoadTlsContext(ServeConfig& config, const char* setting_prefix,
                                                    const TlsOptions& options) {
   if (options.certificate_file.empty() && options.private_key_file.empty() &&
       options.ca_file.empty())
@@ -197,7 +197,8 @@ Result<std::shared_ptr<TlsContext>> LoadTlsContext(std::string_view setting_pref
   RETURN_IF_ERROR(CheckCondition(
       !options.certificate_file.empty() && !options.private_key_file.empty(),
       "TLS needs both {0}_certificate_file and {0}_private_key_file", setting_prefix));
-  return CreateTlsContext(options);
+  ASSIGN_OR_RETURN(auto context, ReloadingTlsContext::LoadFiles(setting_prefix, options));
+  return config.tls_contexts.emplace_back(std::move(context));
 }
 
 // Drivers send their token to the URL that a response names, and a proxy can end TLS without a
@@ -248,29 +249,23 @@ Status ResolveSimulatedRoundTrips(ServeConfig& config) {
 Result<BucketConfig> ResolveBuckets(const ServeConfig& config,
                                     const std::function<const char*(const char*)>& get_variable) {
   BucketConfig buckets;
-  std::shared_ptr<RenewableCredentials> file_credentials;
-  const auto read_variable = [&](const char* name) -> std::string {
-    const char* value = get_variable(name);
-    return value == nullptr ? "" : value;
-  };
-  if (read_variable("AWS_ACCESS_KEY_ID").empty())
-    buckets.credentials_path = read_variable("AWS_SHARED_CREDENTIALS_FILE");
-  if (!read_variable("AWS_PROFILE").empty())
-    buckets.credentials_profile = read_variable("AWS_PROFILE");
-  if (!buckets.credentials_path.empty()) {
-    ASSIGN_OR_RETURN(S3Credentials credentials, ReadCredentialsFile(buckets));
-    file_credentials = std::make_shared<RenewableCredentials>(std::move(credentials));
-  }
+  ASSIGN_OR_RETURN(
+      buckets.credential_source,
+      SelectCredentialSource(
+          {config.uses_instance_role, config.node.authentication.is_insecure_dev}, get_variable));
+  const auto credentials =
+      buckets.credential_source ? std::make_shared<RenewableCredentials>(S3Credentials()) : nullptr;
   const auto resolve_bucket = [&](const std::string& url,
                                   bool is_cache = false) -> Result<S3StoreOptions> {
     ASSIGN_OR_RETURN(S3StoreOptions bucket, ParseS3Url(url, /*allows_directory_bucket=*/is_cache));
     if (bucket.endpoint.empty()) bucket.endpoint = config.store_endpoint;
     ApplyAwsEnvironment(bucket, get_variable);
-    bucket.renewable_credentials = file_credentials;
+    bucket.renewable_credentials = credentials;
     RETURN_IF_ERROR(CheckCondition(
-        config.node.authentication.is_insecure_dev || file_credentials ||
+        config.node.authentication.is_insecure_dev || credentials ||
             !bucket.credentials.access_key_id.empty(),
-        "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for {}, or AWS_SHARED_CREDENTIALS_FILE",
+        "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY for {}, AWS_SHARED_CREDENTIALS_FILE, "
+        "the variables of a web identity or a container's credentials, or use_instance_role",
         url));
     RETURN_IF_ERROR(ResolveS3Location(bucket));
     return bucket;
@@ -312,8 +307,8 @@ Result<BucketConfig> ResolveServeConfig(
   RETURN_IF_ERROR(CheckRanges(config));
   RETURN_IF_ERROR(ResolveAuthentication(config));
   RETURN_IF_ERROR(ResolveSimulatedRoundTrips(config));
-  ASSIGN_OR_RETURN(config.node.http.tls, LoadTlsContext("tls", config.client_tls));
-  ASSIGN_OR_RETURN(config.node.peers.tls, LoadTlsContext("peer_tls", config.peer_tls));
+  ASSIGN_OR_RETURN(config.node.http.tls, LoadTlsContext(config, "tls", config.client_tls));
+  ASSIGN_OR_RETURN(config.node.peers.tls, LoadTlsContext(config, "peer_tls", config.peer_tls));
   RETURN_IF_ERROR(ResolvePublicUrl(config.node));
   RETURN_IF_ERROR(CheckAllowedOrigins(config.node));
   ASSIGN_OR_RETURN(BucketConfig buckets, ResolveBuckets(config, get_variable));
@@ -334,11 +329,6 @@ Result<std::string> ReadConfigFile(const std::string& path) {
       CheckCondition(text.size() <= kMaxSize, "{} is larger than {} bytes", path, kMaxSize));
   text.shrink_to_fit();
   return text;
-}
-
-Result<S3Credentials> ReadCredentialsFile(const BucketConfig& buckets) {
-  ASSIGN_OR_RETURN(const std::string text, ReadConfigFile(buckets.credentials_path));
-  return ParseCredentialsFile(text, buckets.credentials_profile);
 }
 
 }  // namespace wakedb

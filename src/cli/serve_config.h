@@ -1,6 +1,8 @@
 #pragma once
 
+#include "cli/credential_source.h"
 #include "cli/logging.h"
+#include "cli/reloading_tls.h"
 #include "cli/settings.h"
 #include "server/node.h"
 #include "store/s3_store.h"
@@ -32,6 +34,8 @@ struct ServeConfig {
 
   std::string store_url;
   std::string store_endpoint;
+  // Off so that no node contacts a metadata address, or gets its machine's rights, unasked.
+  bool uses_instance_role = false;
   std::string cache_store_url;
   // "REGION=VALUE" entries.
   std::vector<std::string> region_store_urls;
@@ -41,15 +45,16 @@ struct ServeConfig {
   std::string cluster_secret_file;
   TlsOptions client_tls;
   TlsOptions peer_tls;
+  // Those of `node`.
+  std::vector<std::shared_ptr<ReloadingTlsContext>> tls_contexts;
 };
 
 struct BucketConfig {
   S3StoreOptions default_bucket;
   std::map<std::string, S3StoreOptions> buckets_by_region;
   std::optional<S3StoreOptions> cache_bucket;
-  // AWS_SHARED_CREDENTIALS_FILE, unless the environment holds the credentials themselves.
-  std::string credentials_path;
-  std::string credentials_profile = "default";
+  // If set, the buckets share `renewable_credentials`, which it has yet to fill.
+  std::optional<CredentialSource> credential_source;
 };
 
 // `config` must outlive the settings.
@@ -65,7 +70,5 @@ size_t ComputeDefaultMemoryLimit();
 
 // Reads a configuration, key or secret file of at most 1 MiB.
 Result<std::string> ReadConfigFile(const std::string& path);
-
-Result<S3Credentials> ReadCredentialsFile(const BucketConfig& buckets);
 
 }  // namespace wakedb

@@ -54,6 +54,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("insecure_dev", node.authentication.is_insecure_dev, "Require no token, secret or AWS credentials. Loopback only."),
     BindSetting("store", config.store_url, "s3://BUCKET/PREFIX of the catalog and of regions without their own bucket."),
     BindSetting("store_endpoint", config.store_endpoint, "URL of an S3-compatible server. Empty selects AWS_ENDPOINT_URL or Amazon S3."),
+    BindSetting("use_instance_role", config.uses_instance_role, "Whether to get AWS credentials from the EC2 instance's role, if no variable names any."),
     BindSetting("region_store", config.region_store_urls, "REGION=s3://BUCKET/PREFIX entries."),
     BindSetting("idle_timeout", database.idle_timeout, "A primary or replica without requests for this long sleeps."),
     BindSetting("idle_transaction_timeout", database.idle_transaction_timeout, "A transaction without requests for this long is rolled back."),

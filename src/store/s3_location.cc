@@ -85,11 +85,20 @@ Result<S3StoreOptions> ParseS3Url(std::string_view url, bool allows_directory_bu
 
   ASSIGN_OR_RETURN(const QueryParameters parameters, ParseQuery(url.substr(path.size() + 1)));
   for (const auto& [name, value] : parameters) {
-    if (name != "endpoint" && name != "region") {
+    if (name == "endpoint" || name == "region") {
+      (name == "endpoint" ? options.endpoint : options.region) = value;
+    } else if (name != "kms_key_id") {
+      return MakeError(
+          ErrorCode::kInvalidArgument,
+          "unknown store URL parameter \"{}\": expected endpoint or region, or kms_key_id", name);
+    } else if (value.empty() || !std::ranges::all_of(value, absl::ascii_isgraph) ||
+               !FindZoneId(options.bucket).empty()) {
       return MakeError(ErrorCode::kInvalidArgument,
-                       "unknown store URL parameter \"{}\": expected endpoint or region", name);
+                       "kms_key_id must be a key's id, alias or ARN, and a directory bucket takes "
+                       "none: it uses its default encryption");
+    } else {
+      options.kms_key_id = value;
     }
-    (name == "endpoint" ? options.endpoint : options.region) = value;
   }
   return options;
 }

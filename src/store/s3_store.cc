@@ -208,6 +208,13 @@ class S3Store final : public ObjectStore, public std::enable_shared_from_this<S3
       return MakeStoreError(ErrorCode::kInvalidArgument, operation, key, "the key is empty");
     }
     request.headers.emplace_back("host", location_.host_header);
+    if (request.method == "PUT" && !options_.kms_key_id.empty()) {
+      request.headers.emplace_back("x-amz-server-side-encryption", "aws:kms");
+      request.headers.emplace_back("x-amz-server-side-encryption-aws-kms-key-id",
+                                   options_.kms_key_id);
+      // Otherwise each GET and PUT is also a request to KMS.
+      request.headers.emplace_back("x-amz-server-side-encryption-bucket-key-enabled", "true");
+    }
     request.is_bulk = context.is_bulk || context.priority >= StorePriority::kFlush;
     request.extends_deadline_by_wait = context.progress != nullptr;
     request.progress = context.progress;

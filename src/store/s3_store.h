@@ -25,12 +25,14 @@ struct S3StoreOptions {
   std::shared_ptr<RenewableCredentials> renewable_credentials;
   // PEM file of trusted authorities. Empty selects the system's.
   std::string ca_file;
+  // If set, each object is written with SSE-KMS under this key, and with an S3 Bucket Key.
+  std::string kms_key_id;
   // An S3 Express directory bucket lies in one zone, and each of its listings reads every key of
   // the prefix's directory. So it suits only disposable data.
   bool allows_directory_bucket = false;
 };
 
-// Parses s3://BUCKET[/PREFIX][?endpoint=URL&region=REGION].
+// Parses s3://BUCKET[/PREFIX][?endpoint=URL&region=REGION&kms_key_id=KEY].
 Result<S3StoreOptions> ParseS3Url(std::string_view url, bool allows_directory_bucket = false);
 
 // Fills the empty fields of `options` from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY,
