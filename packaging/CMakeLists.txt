@@ -9,7 +9,8 @@ set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME runtime)
 install(TARGETS wakedb DESTINATION bin)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/wakedb)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/wakedb)
-install(FILES wakedb.service wakedb.toml 10-wakedb.conf DESTINATION share/doc/wakedb/examples)
+install(FILES wakedb.service wakedb.toml 10-wakedb.conf monitoring/alerts.yml
+  monitoring/dashboard.json DESTINATION share/doc/wakedb/examples)
 if(BUNDLED_OPENSSL_LIBRARIES)
   install(FILES ${BUNDLED_OPENSSL_LIBRARIES} DESTINATION lib/wakedb COMPONENT openssl EXCLUDE_FROM_ALL)
   install(FILES /usr/share/common-licenses/Apache-2.0 DESTINATION share/doc/wakedb/licenses

@@ -22,6 +22,8 @@ struct HttpRequestHead {
   // Absent for a chunked body.
   std::optional<uint64_t> content_length;
   TimePoint arrival_time;
+  // Zero unless HttpServerOptions::sends_request_id.
+  uint64_t id = 0;
 };
 
 // One HTTP/1.1 request and its response, used from the handler's worker.
@@ -121,6 +123,8 @@ struct HttpServerOptions {
   // A request of fetch() gets "102 Processing" at this interval, because Node's gives up after 300
   // s without a byte (journal/long-requests.md). Zero sends none.
   Duration progress_interval = 4min;
+  // Whether a handler's response has HttpRequestHead::id in Wakedb-Request-Id, in 16 hex digits.
+  bool sends_request_id = false;
   size_t max_head_bytes = 32 * kKiB;
   Duration idle_timeout = 120s;
   // If set, decides whether the response to a connection's `request_number`, which starts at 1, has

@@ -81,6 +81,13 @@ std::string_view GetDateHeaderLine() {
   return {line.data(), line.size()};
 }
 
+void AppendRequestId(std::string& head, uint64_t id) {
+  if (id == 0) return;
+  constexpr std::string_view kLine = "Wakedb-Request-Id: 0000000000000000\r\n";
+  head.append(kLine);
+  for (char* digit = &head.back() - 2; id != 0; id /= 16) *digit-- = "0123456789abcdef"[id % 16];
+}
+
 }  // namespace
 
 std::string FormatErrorBody(ErrorCode code, std::string_view message) {
@@ -117,6 +124,7 @@ ServerExchange::ServerExchange(ServerConnection& connection, const std::atomic<b
               .headers = head.headers,
               .content_length = head.content_length,
               .arrival_time = GetTime()};
+  if (connection.next_request_id != 0) request_.id = connection.next_request_id++;
   // Only a target in absolute form can have no path.
   if (request_.path.empty()) request_.path = "/";
 }
@@ -248,6 +256,7 @@ void ServerExchange::PrepareResponse(int status, std::span<const HttpHeaderView>
 
   std::string& head = connection_.response_head;
   FormatResponseHead(head, status, headers);
+  AppendRequestId(head, request_.id);
   AppendCorsHeaders(head, connection_.cors_allowed_origins, request_.headers);
   if (content_length && CanStatusHaveBody(status)) {
     head.append("Content-Length: ").append(fmt::format_int(*content_length).c_str()).append("\r\n");
@@ -378,6 +387,7 @@ Result<std::unique_ptr<Socket>> ServerExchange::UpgradeConnection(
   if (!CanStartResponse()) return MakeNotWritableError();
   response_state_ = ResponseState::kAborted;
   FormatResponseHead(connection_.response_head, 101, headers);
+  AppendRequestId(connection_.response_head, request_.id);
   connection_.response_head.append("\r\n");
   RETURN_IF_ERROR(connection_.socket->WriteBytes(connection_.response_head, GetIoDeadline()));
   return std::make_unique<PrefixedSocket>(connection_.reader.GetBufferedBytes(),

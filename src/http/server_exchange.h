@@ -15,7 +15,8 @@ struct ServerConnection {
         io_timeout(options.io_timeout),
         cancellation_delay(options.cancellation_delay),
         should_close(options.should_close_connection),
-        cors_allowed_origins(options.cors_allowed_origins) {}
+        cors_allowed_origins(options.cors_allowed_origins),
+        next_request_id(options.sends_request_id ? GenerateRandom() / 2 + 1 : 0) {}
 
   // Starts loading the request that `reader` holds, and the response buffer, into the CPU's caches.
   void PrefetchRequest() const;
@@ -27,6 +28,8 @@ struct ServerConnection {
   Duration cancellation_delay;
   decltype(HttpServerOptions::should_close_connection) should_close;
   std::span<const std::string> cors_allowed_origins;
+  // It starts at a random value, so that no request needs a random number. Zero sends none.
+  uint64_t next_request_id;
   size_t request_count = 0;
   ResourceCharge charge{Resource::kClientConnections};
   // Whether it was accepted near the connection limit, so that `charge` can be refused.

@@ -104,12 +104,13 @@ void ApiRouter::HandleRequest(HttpExchange& exchange) {
     const HttpRequestHead& head = exchange.GetRequest();
     LogAccessDenial(
         endpoint == Endpoint::kAdmin ? "" : ParseSqlTarget(head).database_name.value_or(""),
-        FindBearerToken(head.headers), status.error());
+        FindBearerToken(head.headers), status.error(), head.id);
     SendErrorResponse(exchange, status.error());
   }
   // An established WebSocket connection records each of its requests itself.
   if (endpoint == Endpoint::kWebSocket && status) return;
-  metrics_.RecordRequest(endpoint, exchange.GetRequest().arrival_time, status);
+  metrics_.RecordRequest(endpoint, exchange.GetRequest().arrival_time, status,
+                         exchange.GetRequest().id);
 }
 
 Status ApiRouter::RouteRequest(HttpExchange& exchange, Endpoint& endpoint) {

@@ -65,23 +65,24 @@ Status RunAuditedRequest(HttpExchange& exchange, absl::FunctionRef<Status(HttpEx
   Status status = handler(recorder);
   spdlog::info(
       "audit method={} path={:?} query={:?} body={:?} token={} forwarded_for={} status={} "
-      "duration_ms={:.0f}",
+      "duration_ms={:.0f} request_id={:016x}",
       head.method, head.path, head.query, recorder.request_body,
       ComputeTokenFingerprint(FindBearerToken(head.headers)),
       QuoteExcerpt(FindHeader(head.headers, "X-Forwarded-For").value_or("")),
       status ? recorder.response_status : GetHttpStatus(status.error().code),
-      ToMilliseconds(GetTime() - head.arrival_time));
+      ToMilliseconds(GetTime() - head.arrival_time), head.id);
   return status;
 }
 
-void LogAccessDenial(std::string_view database_name, std::string_view token, const Error& error) {
+void LogAccessDenial(std::string_view database_name, std::string_view token, const Error& error,
+                     uint64_t request_id) {
   if (error.code != ErrorCode::kUnauthenticated && error.code != ErrorCode::kPermissionDenied)
     return;
   static LogRateLimiter limiter;
   if (const auto suppressed_count = limiter.AdmitLine(database_name, GetTime())) {
-    spdlog::warn("access_denied database={} token={} reason={} suppressed={}",
+    spdlog::warn("access_denied database={} token={} reason={} request_id={:016x} suppressed={}",
                  QuoteExcerpt(database_name), ComputeTokenFingerprint(token),
-                 QuoteExcerpt(error.message), *suppressed_count);
+                 QuoteExcerpt(error.message), request_id, *suppressed_count);
   }
 }
 

@@ -12,6 +12,7 @@ Status RunAuditedRequest(HttpExchange& exchange, absl::FunctionRef<Status(HttpEx
 
 // Logs `access_denied`, at a limited rate, if `error` is kUnauthenticated or kPermissionDenied.
 // `database_name` is empty for administration, and `token` is empty if the client sent none.
-void LogAccessDenial(std::string_view database_name, std::string_view token, const Error& error);
+void LogAccessDenial(std::string_view database_name, std::string_view token, const Error& error,
+                     uint64_t request_id);
 
 }  // namespace wakedb

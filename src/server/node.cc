@@ -44,6 +44,7 @@ class NodeImpl final : public Node {
                                           options_.http.max_connection_count);
     HttpServerOptions http_options = options_.http;
     http_options.monitoring_paths.assign(kMonitoringPaths.begin(), kMonitoringPaths.end());
+    http_options.sends_request_id = true;
     // A refused ROLLBACK would leave its transaction open.
     http_options.is_exempt_body = MayHaveBaton;
     http_options.request_admission = std::bind_front(&NodeImpl::RequestAdmission, this);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/log_rate_limiter.h"
 #include "base/metrics.h"
 #include "runtime/runtime.h"
 #include "server/json_writer.h"
@@ -20,7 +21,7 @@ prometheus::Histogram& GetLatencyHistogram(size_t endpoint_index) {
                                   {{"endpoint", kEndpointNames[endpoint_index]}});
 }
 
-void RecordError(const Error& error) {
+void RecordError(const Error& error, uint64_t request_id) {
   static const auto counters = [] {
     std::array<prometheus::Counter*, std::to_underlying(ErrorCode::kMaxValue) + 1> registered{};
     for (size_t index = 0; index < registered.size(); ++index) {
@@ -37,8 +38,15 @@ void RecordError(const Error& error) {
   }();
   counters[std::to_underlying(error.code)]->Increment();
   if (error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kInternal) {
-    spdlog::error("request_failed code={} message={}", GetErrorCodeName(error.code),
-                  QuoteExcerpt(error.message));
+    spdlog::error("request_failed code={} message={} request_id={:016x}",
+                  GetErrorCodeName(error.code), QuoteExcerpt(error.message), request_id);
+  } else if (IsRetryable(error.code) || error.code == ErrorCode::kOutcomeUnknown) {
+    static LogRateLimiter limiter;
+    if (const auto suppressed_count = limiter.AdmitLine(GetErrorCodeName(error.code), GetTime())) {
+      spdlog::info("request_unserved code={} message={} request_id={:016x} suppressed={}",
+                   GetErrorCodeName(error.code), QuoteExcerpt(error.message), request_id,
+                   *suppressed_count);
+    }
   }
 }
 
@@ -49,8 +57,9 @@ RequestMetrics::RequestMetrics() : workers_(GetRuntime().GetWorkerCount()) {
   for (const auto& bucket : metric.histogram.bucket) bucket_bounds_.push_back(bucket.upper_bound);
 }
 
-void RequestMetrics::RecordRequest(Endpoint endpoint, TimePoint start_time, const Status& status) {
-  if (!status) RecordError(status.error());
+void RequestMetrics::RecordRequest(Endpoint endpoint, TimePoint start_time, const Status& status,
+                                   uint64_t request_id) {
+  if (!status) RecordError(status.error(), request_id);
   const double seconds = ToSeconds(GetTime() - start_time);
   const size_t bucket_index =
       std::ranges::lower_bound(bucket_bounds_, seconds) - bucket_bounds_.begin();
@@ -62,7 +71,9 @@ void RequestMetrics::RecordRequest(Endpoint endpoint, TimePoint start_time, cons
   latencies.total_seconds += seconds;
 }
 
-void RequestMetrics::RecordFailure(const Error& error) { RecordError(error); }
+void RequestMetrics::RecordFailure(const Error& error, uint64_t request_id) {
+  RecordError(error, request_id);
+}
 
 void RequestMetrics::PublishCounts() {
   for (size_t index = 0; index < std::size(kEndpointNames); ++index) {

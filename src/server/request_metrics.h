@@ -24,10 +24,11 @@ class RequestMetrics {
  public:
   RequestMetrics();
 
-  // Also logs the errors on which an operator must act.
-  void RecordRequest(Endpoint endpoint, TimePoint start_time, const Status& status);
+  // Also logs the errors that are not the client's.
+  void RecordRequest(Endpoint endpoint, TimePoint start_time, const Status& status,
+                     uint64_t request_id);
   // For an error that is sent with status 200.
-  static void RecordFailure(const Error& error);
+  static void RecordFailure(const Error& error, uint64_t request_id);
 
   // Adds the workers' counts to the process's metrics. Call it before a scrape.
   void PublishCounts();

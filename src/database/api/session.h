@@ -30,6 +30,8 @@ struct QueryRequest {
   // Stopped once no client awaits the response. The request then leaves its queue or stops running,
   // on whichever node has it, and fails as described at Session::ExecuteQuery().
   std::stop_token stop_token;
+  // For the log.
+  uint64_t request_id = 0;
 
   WAKEDB_FIELDS(program, freshness, is_read_only, closes_session)
   WAKEDB_FIELDS_V2(token_issue_time)

@@ -92,7 +92,7 @@ Result<QueryAnswer> QueryRouter::RouteQuery(QueryEnvelope& envelope, const Query
     RecordReplicaTransactions(envelope.database_name, *answer);
   const Duration threshold = node_.options.slow_query_threshold;
   if (const Duration duration = GetTime() - start_time; duration >= threshold && threshold > 0s)
-    LogSlowQuery(slow_query_limiter_, envelope.database_name, request.program, duration, answer);
+    LogSlowQuery(slow_query_limiter_, envelope.database_name, request, duration, answer);
   return answer;
 }
 

@@ -34,12 +34,14 @@ std::string FormatOutcome(const Result<QueryAnswer>& answer) {
 
 }  // namespace
 
-void LogSlowQuery(LogRateLimiter& limiter, std::string_view database_name, const Program& program,
-                  Duration duration, const Result<QueryAnswer>& answer) {
+void LogSlowQuery(LogRateLimiter& limiter, std::string_view database_name,
+                  const QueryRequest& request, Duration duration,
+                  const Result<QueryAnswer>& answer) {
   if (const auto suppressed_count = limiter.AdmitLine(database_name, GetTime())) {
-    spdlog::info("slow_query database={} duration_ms={:.1f} {} suppressed={} sql={:?}",
-                 database_name, ToMilliseconds(duration), FormatOutcome(answer), *suppressed_count,
-                 RedactProgram(program));
+    spdlog::info(
+        "slow_query database={} duration_ms={:.1f} {} request_id={:016x} suppressed={} sql={:?}",
+        database_name, ToMilliseconds(duration), FormatOutcome(answer), request.request_id,
+        *suppressed_count, RedactProgram(request.program));
   }
 }
 

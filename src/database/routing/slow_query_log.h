@@ -7,7 +7,8 @@ namespace wakedb {
 
 // Writes a `slow_query` line if `limiter` admits it. The line has no value from the request, and no
 // error message, which could quote one.
-void LogSlowQuery(LogRateLimiter& limiter, std::string_view database_name, const Program& program,
-                  Duration duration, const Result<QueryAnswer>& answer);
+void LogSlowQuery(LogRateLimiter& limiter, std::string_view database_name,
+                  const QueryRequest& request, Duration duration,
+                  const Result<QueryAnswer>& answer);
 
 }  // namespace wakedb

@@ -23,10 +23,11 @@ struct ForwardedRequest {
   // Always set: without it, release 0.3.0 does not use ForwardedResponse::error.
   bool accepts_error_field = false;
   StreamUrl url;
+  uint64_t request_id = 0;
 
   WAKEDB_FIELDS(database_name, path, headers, body)
   WAKEDB_FIELDS_V2(accepts_error_field)
-  WAKEDB_FIELDS_V4(url)
+  WAKEDB_FIELDS_V4(url, request_id)
 };
 
 // The call's response or, if the body is streamed, its first chunk.
@@ -61,7 +62,8 @@ class ForwardedExchange final : public HttpExchange {
         head_{.method = "POST",
               .path = request.path,
               .headers = headers_,
-              .content_length = request.body.size()},
+              .content_length = request.body.size(),
+              .id = request.request_id},
         padded_body_(std::move(request.body)) {
     padded_body_.append(kBodyPadding, '\0');
   }
@@ -142,7 +144,7 @@ Result<Status> ForwardHranaRequest(PeerNetwork& peers, const NodeInfo& node,
   headers.emplace_back(kSendTimeHeader, std::to_string(GetWallTime().time_since_epoch() / 1ms));
   const std::string request = SerializeValue(
       ForwardedRequest{std::string(database_name), std::string(head.path), std::move(headers),
-                       std::string(body), /*accepts_error_field=*/true, url},
+                       std::string(body), /*accepts_error_field=*/true, url, head.id},
       node.GetFormatLevel());
   const auto decode_response = [](std::string_view bytes) {
     return DeserializeValue<ForwardedResponse>(bytes, "forwarded response");

@@ -337,7 +337,7 @@ Status HranaHttpEndpoint::DetachStream(Request& request, Error error, HttpExchan
     response.results = EncodeEmptyResults(pipeline.program, /*is_autocommit=*/true);
     RETURN_IF_ERROR(responder.SetResults(std::move(response), request, handle));
   } else {
-    RequestMetrics::RecordFailure(resolved_error);
+    RequestMetrics::RecordFailure(resolved_error, exchange.GetRequest().id);
     responder.SetErrorResults(resolved_error, request, new_state, handle);
   }
   return responder.FinishResponse({});
@@ -397,7 +397,7 @@ Status HranaHttpEndpoint::ServeOnStream(Request& request, HttpStream& stream,
     return DetachStream(request, std::move(status).error(), exchange);
   } else if (!status && ReportsInResults(request, status.error())) {
     stream.sql_store = std::move(previous_sql_store);
-    RequestMetrics::RecordFailure(status.error());
+    RequestMetrics::RecordFailure(status.error(), exchange.GetRequest().id);
     responder.SetErrorResults(
         status.error(), request, session.GetState(),
         CreateHandle(request, stream, session.CreateCheckpoint(), /*is_closed=*/false));
@@ -419,7 +419,8 @@ Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
   // A ROLLBACK releases resources, so an overload does not refuse it.
   if (!request.refusal.HasError(ErrorCode::kOverloaded) || !IsRollbackOnly(pipeline.program))
     RETURN_IF_ERROR(request.refusal);
-  QueryRequest query{.closes_session = pipeline.EndsWithClose()};
+  QueryRequest query{.closes_session = pipeline.EndsWithClose(),
+                     .request_id = responder.GetRequestId()};
   RETURN_IF_ERROR(responder.ResolveSqlTexts(
       pipeline, query.closes_session ? std::string_view() : request.database_name));
   query.program = std::move(pipeline.program);

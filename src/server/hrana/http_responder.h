@@ -42,6 +42,7 @@ class HttpResponder {
   Status SetResults(QueryResponse response, const HranaHttpRequest& request,
                     const StreamHandle& handle);
 
+  uint64_t GetRequestId() const { return exchange_.GetRequest().id; }
   bool HasSentBaton() const { return is_streaming_; }
   // Of the body so far, whether or not it has been sent.
   size_t GetBodyBytes() const { return sent_bytes_ + body_.size(); }

@@ -303,12 +303,12 @@ class HranaConnection {
       current_work_tag.tenant = MakeTenantId(database_name_);  // For the memory of later messages.
       return websocket_.SendMessage(R"({"type":"hello_ok"})");
     }
-    LogAccessDenial(database_name_, *token_, access.error());
+    LogAccessDenial(database_name_, *token_, access.error(), exchange_.GetRequest().id);
     std::string message = R"({"type":"hello_error","error":)";
     AppendJsonError(message, access.error());
     websocket_.SendMessage(message + '}');
-    context_.metrics.RecordRequest(Endpoint::kWebSocket, GetTime(),
-                                   std::unexpected(access.error()));
+    context_.metrics.RecordRequest(Endpoint::kWebSocket, GetTime(), std::unexpected(access.error()),
+                                   exchange_.GetRequest().id);
     Close(CloseCode::kPolicyViolation, "authentication failed");
   }
 
@@ -503,7 +503,8 @@ class HranaConnection {
     }
     QueryRequest query{.program = std::move(pending.pipeline.program),
                        .freshness = pending.freshness,
-                       .stop_token = stop_source.get_token()};
+                       .stop_token = stop_source.get_token(),
+                       .request_id = exchange_.GetRequest().id};
     const bool was_in_transaction = stream.session->IsInTransaction();
     const uint64_t covered_chunk_count = watermark_.RaiseFreshness(query, was_in_transaction);
     pending.access.RestrictQuery(query);
@@ -665,7 +666,8 @@ class HranaConnection {
     AppendJsonInteger(message, pending.request_id);
     message += '}';
     websocket_.SendMessage(std::move(message));
-    context_.metrics.RecordRequest(Endpoint::kWebSocket, pending.start_time, status);
+    context_.metrics.RecordRequest(Endpoint::kWebSocket, pending.start_time, status,
+                                   exchange_.GetRequest().id);
     --pending_count_;
     pending_bytes_ -= pending.size_bytes;
     memory_charge_.SetAmount(GetChargedBytes(), database_name_);
