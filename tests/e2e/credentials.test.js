@@ -30,7 +30,7 @@ async function startMock(context, handleRequest) {
 async function startRecordingStore(context, environment) {
   const address = await findFreeAddress();
   await environment.startServer(
-    [WAKEDB_PATH, "store", "--listen", address, "--data-dir", "store", "--profile", "local"],
+    [WAKEDB_PATH, "store", `--listen=${address}`, "--data-dir=store", "--bucket=wakedb"],
     async () => (await fetch(`http://${address}/_stats`)).ok,
   );
   const requests = [];

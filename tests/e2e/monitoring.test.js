@@ -154,6 +154,9 @@ test("each query of the dashboard has data from a running cluster", async (conte
     await reader.execute("/*+ max_staleness_ms=1000 */ SELECT * FROM t");
     await writer.execute("INSERT INTO t VALUES (1)");
     await assert.rejects(createDatabase(nodes[0], name));
+    // A fork's first read in another region misses the cache.
+    await createDatabase(nodes[1], `${name}-fork`, { fork_from: { database: name } });
+    await openClient(context, nodes[1], `${name}-fork`).execute("SELECT * FROM t");
     for (const query of pendingQueries) {
       const { result } = await fetchData(`query?query=${encodeURIComponent(query)}`);
       if (result.some(({ value }) => Number.isFinite(Number(value[1]))))
