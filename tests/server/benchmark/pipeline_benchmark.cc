@@ -99,7 +99,8 @@ void ReportAuthentication() {
 
 void ReportMetrics() {
   RequestMetrics metrics;
-  ReportStage("record metrics", [&] { metrics.RecordRequest(Endpoint::kPipeline, GetTime(), {}); });
+  ReportStage("record metrics",
+              [&] { metrics.RecordRequest(Endpoint::kPipeline, GetTime(), {}, 1); });
   auto& histogram = RegisterLatencyHistogram("wakedb_benchmark_seconds", "Shared by 8 threads.");
   const auto observe_latency = [&] { histogram.Observe(0.0001); };
   std::array<std::jthread, 7> other_threads;
