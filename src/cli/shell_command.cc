@@ -1,8 +1,5 @@
 #include <unistd.h>
 
-#include <iostream>
-#include <sstream>
-
 #include "base/identifiers.h"
 #include "cli/client/shell.h"
 #include "cli/commands.h"
@@ -20,12 +17,9 @@ struct ShellOptions {
 
 Status RunShell(SqlSession& session, const ShellOptions& options, bool has_sql_argument) {
   Shell shell(session, options.prints_json);
-  if (has_sql_argument) {
-    std::istringstream input(options.sql);
-    return shell.RunScript(input, options.is_migration);
-  }
+  if (has_sql_argument) return shell.RunScript(ScriptReader(options.sql), options.is_migration);
   if (options.is_migration || isatty(STDIN_FILENO) == 0)
-    return shell.RunScript(std::cin, options.is_migration);
+    return shell.RunScript(ScriptReader(), options.is_migration);
   return shell.RunPrompt(options.database_name);
 }
 

@@ -144,11 +144,14 @@ test("a refused script exits with 75 only if it has committed nothing", async (c
   await once(proxy.listen(0, "127.0.0.1"), "listening");
   context.after(() => proxy.close());
   const url = `http://127.0.0.1:${proxy.address().port}`;
-  for (const [flags, expectedExitCode, expectedRows] of [
-    [["--migration"], 75, []],
-    [[], 1, [{ x: 1 }]],
+  // A statement with a hint is sent in its own request.
+  const hint = "/*+ max_staleness_ms=0 */";
+  for (const [flags, prefix, expectedExitCode, expectedRows] of [
+    [["--migration"], hint, 75, []],
+    [[], "", 75, []],
+    [[], hint, 1, [{ x: 1 }]],
   ]) {
-    const sql = "INSERT INTO t VALUES (1); SELECT 'refused'";
+    const sql = `INSERT INTO t VALUES (1); ${prefix} SELECT 'refused'`;
     const shell = spawn(cli.executable, ["shell", "shop", sql, "--url", url, ...flags]);
     assert.equal((await once(shell, "exit"))[0], expectedExitCode);
     assert.deepEqual(cli.runJson("shell shop", "SELECT x FROM t"), expectedRows);

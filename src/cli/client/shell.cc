@@ -6,8 +6,6 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
-#include <iostream>
-
 #include "cli/client/line_editor.h"
 #include "cli/client/local_file.h"
 #include "cli/client/terminal_output.h"
@@ -106,27 +104,16 @@ bool MayEndTransaction(std::string_view sql) {
   return token.EndsStatement();
 }
 
-// False only if the statement is certain to leave no further row without its parent row.
-bool MayViolateForeignKey(std::string_view sql) {
-  Tokenizer tokenizer(sql);
-  Token token = tokenizer.ReadFirstToken();
-  if (token.EndsStatement() || token == "CREATE" || token == "PRAGMA" || token == "SELECT")
-    return false;
-  if (token != "ALTER") return true;
-  for (int index = 0; index < 3; ++index) token = tokenizer.ReadToken();  // TABLE name ADD
-  if (token != "ADD") return true;
-  bool has_reference = false;
-  bool has_value = false;
-  for (; !token.EndsStatement(); token = tokenizer.ReadToken()) {
-    has_reference |= token == "REFERENCES";
-    has_value |= token == "DEFAULT" || token == "AS";
-  }
-  return has_reference && has_value;
+// A dump creates its virtual tables, such as those of FTS5, by writing to sqlite_schema.
+Error AddImportHint(Error error) {
+  if (error.message.contains("writable_schema"))
+    error.message += ". Load a dump with `wakedb db import NAME FILE`";
+  return error;
 }
 
 }  // namespace
 
-Status Shell::RunScript(std::istream& input, bool is_migration) {
+Status Shell::RunScript(ScriptReader input, bool is_migration) {
   is_script_ = true;
   Status status = is_migration ? BeginMigration() : Status();
   if (status) status = RunLines(input);
@@ -139,20 +126,29 @@ Status Shell::RunScript(std::istream& input, bool is_migration) {
                    "the input ended without COMMIT: the transaction was rolled back");
 }
 
-Status Shell::RunLines(std::istream& input) {
+Status Shell::RunLines(ScriptReader& input) {
+  const auto read_line = [&]() -> Result<std::optional<std::string>> {
+    ASSIGN_OR_RETURN(const bool has_line, input.PollLine());
+    // The script's producer may await the results so far.
+    if (!has_line) RETURN_IF_ERROR(FlushBatch());
+    return input.ReadLine();
+  };
   Status status;
-  for (std::string line; status && !has_quit_;) {
-    std::getline(input, line);
-    // std::cin reads through stdio, and reports an error as the end of the input.
-    if (&input == &std::cin && ferror(stdin) != 0) return MakeFileError("read", "stdin");
-    if (input.bad()) return MakeFileError("read", "the script");
-    if (!input) break;
-    status = ProcessLine(line + '\n');
+  while (status && !has_quit_) {
+    const Result<std::optional<std::string>> line = read_line();
+    if (line && !*line) break;
+    status = line ? ProcessLine(**line) : std::unexpected(line.error());
   }
   if (const ScriptStatement last = splitter_.TakeRemainder(); status && last.line_number != 0) {
     status = RunStatement(last);
   }
-  if (status) return {};
+  // These statements precede an error that the shell itself has found.
+  if (Status flushed = FlushBatch(); !flushed) status = std::move(flushed);
+  if (status || command_line_number_ == 0) return status;
+  if (last_failed_line_number_ > command_line_number_) {
+    return MakeError(status.error().code, "lines {} to {}: {}", command_line_number_,
+                     last_failed_line_number_, status.error().message);
+  }
   return MakeError(status.error().code, "line {}: {}", command_line_number_,
                    status.error().message);
 }
@@ -161,35 +157,15 @@ Status Shell::BeginMigration() {
   RETURN_IF_ERROR(session_.ExecuteStatement("PRAGMA foreign_keys = OFF"));
   // Unlike BEGIN IMMEDIATE, it takes the write lock in every transaction_mode.
   RETURN_IF_ERROR(session_.ExecuteStatement("BEGIN EXCLUSIVE"));
-  is_in_migration_ = true;
-  needs_foreign_key_check_ = false;
-  return {};
-}
-
-Status Shell::CheckForeignKeys() {
-  ASSIGN_OR_RETURN(
-      const Json violations,
-      session_.ExecuteStatement(R"(SELECT "table", parent FROM pragma_foreign_key_check LIMIT 1)"));
-  if (const Json& rows = violations.at("rows"); !rows.empty()) {
-    return MakeError(
-        ErrorCode::kInvalidArgument,
-        "a row of table {:?} references a missing row of table {:?}: the migration was rolled back",
-        FormatTableValue(rows.at(0).at(0)), FormatTableValue(rows.at(0).at(1)));
-  }
+  ASSIGN_OR_RETURN(migration_, StartMigrationWrites(session_));
   return {};
 }
 
 Status Shell::CommitMigration() {
-  if (needs_foreign_key_check_) {
-    // It reads every table with a foreign key, under the write lock.
-    RETURN_IF_ERROR(CheckForeignKeys());
-  } else {
-    // Compiling the check reads no row, and fails if a parent key is missing or not unique.
-    RETURN_IF_ERROR(session_.ExecuteStatement("EXPLAIN PRAGMA foreign_key_check",
-                                              NodeClient::Json::array(), /*returns_rows=*/false));
-  }
+  RETURN_IF_ERROR(FlushBatch());
+  RETURN_IF_ERROR(CheckForeignKeys(session_, *migration_));
   RETURN_IF_ERROR(session_.ExecuteStatement("COMMIT"));
-  is_in_migration_ = false;
+  migration_.reset();
   is_in_prisma_redefinition_ = false;
   return {};
 }
@@ -229,6 +205,7 @@ Status Shell::ProcessLine(const std::string& line) {
     splitter_.AppendText(line.ends_with("\r\n") ? "\r\n" : "\n");
     if (command.contains('\r'))
       return MakeError(ErrorCode::kInvalidArgument, "a dot command must end with LF or CRLF");
+    RETURN_IF_ERROR(FlushBatch());
     return RunDotCommand(command);
   }
   Status status;
@@ -253,27 +230,48 @@ Status Shell::RunStatement(const ScriptStatement& statement) {
     session_.RecordSkippedStatement(statement.sql);
     return status;
   }
-  if (is_script_ && !session_.IsInTransaction() && StartsPrismaRedefinition(statement.sql)) {
-    RETURN_IF_ERROR(BeginMigration());
-    is_in_prisma_redefinition_ = true;
+  if (is_script_ && StartsPrismaRedefinition(statement.sql)) {
+    RETURN_IF_ERROR(FlushBatch());
+    if (!session_.IsInTransaction()) {
+      RETURN_IF_ERROR(BeginMigration());
+      is_in_prisma_redefinition_ = true;
+    }
   }
   // SQLite ignores PRAGMA foreign_keys inside a transaction.
   if (is_in_prisma_redefinition_ && EnablesForeignKeys(statement.sql))
     RETURN_IF_ERROR(CommitMigration());
-  if (is_in_migration_ &&
+  if (migration_ &&
       (IsBegin(ClassifyStatement(statement.sql)) || MayEndTransaction(statement.sql))) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "a migration runs as one transaction: remove its BEGIN, COMMIT and ROLLBACK");
   }
-  needs_foreign_key_check_ |= is_in_migration_ && MayViolateForeignKey(statement.sql);
-  Result<Json> executed = session_.ExecuteStatement(statement.sql);
-  // A dump creates its virtual tables, such as those of FTS5, by writing to sqlite_schema.
-  if (!executed && executed.error().message.contains("writable_schema"))
-    executed.error().message += ". Load a dump with `wakedb db import NAME FILE`";
-  ASSIGN_OR_RETURN(const Json result, std::move(executed));
-  if (result.at("cols").empty()) return {};
-  return WriteStandardOutput(prints_json_ ? FormatResultAsJson(result)
-                                          : FormatResultAsTable(result));
+  if (migration_) migration_->AddStatement(statement.sql);
+  while (!batch_.TryAddStatement(statement)) RETURN_IF_ERROR(FlushBatch());
+  return is_script_ ? Status() : FlushBatch();
+}
+
+Status Shell::FlushBatch() {
+  const std::vector<ScriptStatement> statements = batch_.TakeStatements();
+  const size_t current_line_number = command_line_number_;
+  for (size_t index = 0; index < statements.size();) {
+    command_line_number_ = statements[index].line_number;
+    auto batch = session_.ExecuteBatch(std::span(statements).subspan(index));
+    if (!batch) {
+      last_failed_line_number_ = statements.back().line_number;
+      return std::unexpected(AddImportHint(batch.error()));
+    }
+    for (const Json& result : batch->results) {
+      command_line_number_ = statements[index++].line_number;
+      if (result.at("cols").empty()) continue;
+      RETURN_IF_ERROR(WriteStandardOutput(prints_json_ ? FormatResultAsJson(result)
+                                                       : FormatResultAsTable(result)));
+    }
+    if (batch->status) continue;
+    command_line_number_ = statements[index].line_number;
+    return std::unexpected(AddImportHint(batch->status.error()));
+  }
+  command_line_number_ = current_line_number;
+  return {};
 }
 
 Status Shell::RunDotCommand(const std::string& line) {

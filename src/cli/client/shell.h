@@ -1,9 +1,9 @@
 #pragma once
 
-#include <istream>
-
+#include "cli/client/foreign_key_check.h"
+#include "cli/client/script_reader.h"
 #include "cli/client/sql_session.h"
-#include "cli/client/statement_splitter.h"
+#include "cli/client/statement_batch.h"
 
 namespace wakedb {
 
@@ -15,19 +15,21 @@ class Shell {
   // Stops at the first error, which names its line. Ending inside a transaction is an error. With
   // `is_migration`, the script is one transaction whose foreign keys run no actions and are checked
   // at its end. Otherwise, that applies only to Prisma's RedefineTables step.
-  Status RunScript(std::istream& input, bool is_migration);
+  Status RunScript(ScriptReader input, bool is_migration);
 
   // Reads from the terminal, and continues after errors.
   Status RunPrompt(const std::string& database_name);
 
  private:
-  Status RunLines(std::istream& input);
+  Status RunLines(ScriptReader& input);
   Status BeginMigration();
   Status CommitMigration();
-  Status CheckForeignKeys();
   // `line` includes its newline.
   Status ProcessLine(const std::string& line);
+  // In a script, the statement can stay in `batch_`.
   Status RunStatement(const ScriptStatement& statement);
+  // Runs `batch_`, and empties it also after an error.
+  Status FlushBatch();
   Status RunDotCommand(const std::string& line);
   // Prints the single column of `sql`, which takes `pattern` as its argument.
   Status PrintSchemaQuery(const std::string& sql, const std::string& pattern);
@@ -36,15 +38,18 @@ class Shell {
   bool prints_json_;
   bool has_quit_ = false;
   bool is_script_ = false;
-  bool is_in_migration_ = false;
-  bool needs_foreign_key_check_ = false;
+  // Present inside a migration.
+  std::optional<MigrationWrites> migration_;
   bool is_in_prisma_redefinition_ = false;
   // The incomplete statement started on a line after a statement that failed.
   bool skips_next_statement_ = false;
   StatementSplitter splitter_;
+  StatementBatch batch_;
   size_t line_count_ = 0;
   // Where the last statement or dot command started.
   size_t command_line_number_ = 0;
+  // After a failed request with several statements, where the last of them started.
+  size_t last_failed_line_number_ = 0;
 };
 
 }  // namespace wakedb

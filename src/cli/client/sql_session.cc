@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_replace.h>
 
-#include "cli/client/statement_splitter.h"
 #include "sql/program_effects.h"
 #include "sql/statement_kind.h"
 #include "sql/tokenizer.h"
@@ -20,7 +19,6 @@ Result<Json> SqlSession::ExecuteStatement(const std::string& sql, const Json& ar
                      "the shell",
                      cause ? "" : cause.error().message + "; ");
   }
-  const StatementKind kind = ClassifyStatement(sql);
   const bool ends_transaction = IsCommitOrRollback(sql);
   if (is_transaction_aborted_) {
     const Status cause = std::exchange(keep_alive_status_, {});
@@ -41,19 +39,47 @@ Result<Json> SqlSession::ExecuteStatement(const std::string& sql, const Json& ar
   }
   const bool was_in_transaction = is_in_transaction_;
   Result<Json> result = SendStatement(sql, arguments, returns_rows);
-  if (result) {
-    const ProgramEffects effects = AnalyzeEffects({.steps = {{.sql = sql}}});
-    has_stream_state_ |= effects.may_assign_pragma || effects.may_create_temporary_state;
-  }
-  if (is_in_transaction_) return result;
-  if (result) {
-    may_have_committed_ |= was_in_transaction || IsWrite(kind);
-  } else {
+  if (!result && !is_in_transaction_) {
     is_transaction_aborted_ = was_in_transaction ? !ends_transaction : BeginsTransaction(sql);
     has_unknown_commit_ = is_transaction_aborted_ && result.HasError(ErrorCode::kOutcomeUnknown) &&
                           AnalyzeEffects({.steps = {{.sql = sql}}}).may_end_transaction;
   }
   return result;
+}
+
+Result<SqlSession::BatchResult> SqlSession::ExecuteBatch(
+    std::span<const ScriptStatement> statements) {
+  BatchResult batch;
+  if (statements.size() == 1) {
+    ASSIGN_OR_RETURN(batch.results.emplace_back(), ExecuteStatement(statements[0].sql));
+    return batch;
+  }
+  Json steps = Json::array();
+  for (const ScriptStatement& statement : statements) {
+    Json step = {{"stmt", {{"sql", statement.sql}}}};
+    if (!steps.empty()) step["condition"] = {{"type", "ok"}, {"step", steps.size() - 1}};
+    steps.push_back(std::move(step));
+  }
+  bool was_in_transaction = is_in_transaction_;
+  ASSIGN_OR_RETURN(Json response,
+                   SendRequest({{"type", "batch"}, {"batch", {{"steps", std::move(steps)}}}}));
+  Json& outcome = response.at("response").at("result");
+  for (const ScriptStatement& statement : statements) {
+    const size_t index = batch.results.size();
+    const StatementKind kind = ClassifyStatement(statement.sql);
+    if (const Json& error = outcome.at("step_errors").at(index); !error.is_null()) {
+      // The results of a request share one size limit, which this query may meet in another one.
+      if (index == 0 || kind != StatementKind::kQuery || error.at("code") != "RESPONSE_TOO_LARGE")
+        batch.status = std::unexpected(MakeSqlError(error, was_in_transaction));
+      break;
+    }
+    const bool is_in_transaction =
+        IsBegin(kind) || (was_in_transaction && kind != StatementKind::kEndTransaction);
+    batch.results.push_back(std::move(outcome.at("step_results").at(index)));
+    RecordSuccess(statement.sql, batch.results.back(), was_in_transaction, is_in_transaction);
+    was_in_transaction = is_in_transaction;
+  }
+  return batch;
 }
 
 void SqlSession::RecordSkippedStatement(std::string_view sql) {
@@ -69,21 +95,37 @@ Result<Json> SqlSession::SendStatement(const std::string& sql, const Json& argum
   counters_.RecordAttempt(sql);
   Json execute = {{"type", "execute"}, {"stmt", {{"sql", sql}, {"args", arguments}}}};
   if (!returns_rows) execute["stmt"]["want_rows"] = false;
+  const bool was_in_transaction = is_in_transaction_;
+  ASSIGN_OR_RETURN(Json response, SendRequest(std::move(execute)));
+  if (response.contains("error"))
+    return std::unexpected(MakeSqlError(response["error"], was_in_transaction));
+  Json& result = response.at("response").at("result");
+  RecordSuccess(sql, result, was_in_transaction, is_in_transaction_);
+  return std::move(result);
+}
+
+Result<Json> SqlSession::SendRequest(Json request) {
   ASSIGN_OR_RETURN(Json results,
-                   SendPipeline(Json::array({execute, {{"type", "get_autocommit"}}})));
-  const bool was_in_transaction = std::exchange(
-      is_in_transaction_, !results.at(1).value("/response/is_autocommit"_json_pointer, true));
-  Json& result = results.at(0);
-  if (!result.contains("error")) {
-    Json& statement_result = result.at("response").at("result");
-    const Json rowid = statement_result.value("last_insert_rowid", Json());
-    counters_.RecordSuccess(sql, /*has_rowid=*/!rowid.is_null() && rowid != "0");
-    return std::move(statement_result);
-  }
-  return MakeError(ErrorCode::kInvalidArgument, "{}: {}{}",
-                   result["error"].at("code").get<std::string>(),
-                   result["error"].at("message").get<std::string>(),
-                   was_in_transaction && !is_in_transaction_ ? "; the transaction has ended" : "");
+                   SendPipeline(Json::array({std::move(request), {{"type", "get_autocommit"}}})));
+  is_in_transaction_ = !results.at(1).value("/response/is_autocommit"_json_pointer, true);
+  return std::move(results.at(0));
+}
+
+void SqlSession::RecordSuccess(const std::string& sql, const Json& result, bool was_in_transaction,
+                               bool is_in_transaction) {
+  const Json rowid = result.value("last_insert_rowid", Json());
+  counters_.RecordSuccess(sql, /*has_rowid=*/!rowid.is_null() && rowid != "0");
+  const ProgramEffects effects = AnalyzeEffects({.steps = {{.sql = sql}}});
+  has_stream_state_ |= effects.may_assign_pragma || effects.may_create_temporary_state;
+  may_have_committed_ |=
+      !is_in_transaction && (was_in_transaction || IsWrite(ClassifyStatement(sql)));
+}
+
+Error SqlSession::MakeSqlError(const Json& error, bool was_in_transaction) const {
+  return MakeError(ErrorCode::kInvalidArgument, "{}: {}{}", error.at("code").get<std::string>(),
+                   error.at("message").get<std::string>(),
+                   was_in_transaction && !is_in_transaction_ ? "; the transaction has ended" : "")
+      .error();
 }
 
 void SqlSession::SendKeepAlive() {

@@ -2,6 +2,7 @@
 
 #include "cli/client/node_client.h"
 #include "cli/client/session_counters.h"
+#include "cli/client/statement_splitter.h"
 
 namespace wakedb {
 
@@ -33,6 +34,16 @@ class SqlSession {
       const std::string& sql, const NodeClient::Json& arguments = NodeClient::Json::array(),
       bool returns_rows = true);
 
+  struct BatchResult {
+    // The StmtResult of each statement that has succeeded.
+    std::vector<NodeClient::Json> results;
+    // The error of the next statement. Without one, the caller must send any others again.
+    Status status;
+  };
+  // Runs the statements of a StatementBatch in one request, until one fails. For a script: the
+  // session must have had no error, and no statement may follow one.
+  Result<BatchResult> ExecuteBatch(std::span<const ScriptStatement> statements);
+
   // Records that the caller omits `sql`. An omitted BEGIN counts as a failed one.
   void RecordSkippedStatement(std::string_view sql);
 
@@ -51,6 +62,11 @@ class SqlSession {
  private:
   Result<NodeClient::Json> SendStatement(const std::string& sql, const NodeClient::Json& arguments,
                                          bool returns_rows);
+  // Sends `request`, returns its StreamResult, and updates `is_in_transaction_`.
+  Result<NodeClient::Json> SendRequest(NodeClient::Json request);
+  void RecordSuccess(const std::string& sql, const NodeClient::Json& result,
+                     bool was_in_transaction, bool is_in_transaction);
+  Error MakeSqlError(const NodeClient::Json& error, bool was_in_transaction) const;
   Result<NodeClient::Json> SendPipeline(NodeClient::Json requests);
 
   NodeClient& client_;
