@@ -118,7 +118,9 @@ Each entry records one design decision: the problem, the options that were tried
 - [Requests of over 300 s](long-requests.md)
 - [Cancelling requests](cancellation.md)
 - [Importing users' files](command-line-import.md)
+- [Scripts and migrations in the shell](shell-batches.md)
 - [Usage accounting and request logs](usage-accounting.md)
+- [Top statements, and the usage of running work](top-statements.md)
 
 ## Scheduling, memory and overload
 

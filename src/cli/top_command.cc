@@ -1,9 +1,11 @@
 #include <absl/strings/ascii.h>
 
+#include "base/identifiers.h"
 #include "cli/client/local_file.h"
 #include "cli/client/node_client.h"
 #include "cli/client/terminal_output.h"
 #include "cli/commands.h"
+#include "http/url.h"
 #include "storage/usage.h"
 
 namespace wakedb {
@@ -18,6 +20,18 @@ struct TopOptions {
   bool prints_json = false;
 };
 
+struct StatementOptions {
+  std::string database_name;
+  std::string sort_counter = "duration_ms";
+  size_t max_row_count = 20;
+  bool prints_json = false;
+};
+
+std::string FormatMissingNodes(const Json& response) {
+  const Json& missing_nodes = response.at("missing_nodes");
+  return missing_nodes.empty() ? "" : "Missing nodes: " + missing_nodes.dump() + '\n';
+}
+
 std::string FormatSample(const Json& sample) {
   std::vector<TableRow> rows{{"NAME"}};
   for (const auto& [name, counter] : kUsageCounters) rows[0].push_back(absl::AsciiStrToUpper(name));
@@ -26,9 +40,7 @@ std::string FormatSample(const Json& sample) {
     for (const auto& [name, counter] : kUsageCounters)
       row.push_back(database.at("usage").at(name).dump());
   }
-  const Json& missing_nodes = sample.at("missing_nodes");
-  return FormatTable(std::move(rows)) +
-         (missing_nodes.empty() ? "" : "Missing nodes: " + missing_nodes.dump() + '\n');
+  return FormatTable(std::move(rows)) + FormatMissingNodes(sample);
 }
 
 Status PrintTopDatabases(NodeClient& client, const TopOptions& options) {
@@ -42,9 +54,45 @@ Status PrintTopDatabases(NodeClient& client, const TopOptions& options) {
   return WriteStandardOutput(options.prints_json ? sample.dump(2) + '\n' : FormatSample(sample));
 }
 
+Status PrintTopStatements(NodeClient& client, const StatementOptions& options) {
+  RETURN_IF_ERROR(ValidateName("database", options.database_name));
+  ASSIGN_OR_RETURN(
+      const Json top,
+      client.SendJson("GET",
+                      fmt::format("/db/{}/top-statements?sort={}&limit={}", options.database_name,
+                                  EncodePercent(options.sort_counter), options.max_row_count)));
+  if (options.prints_json) return WriteStandardOutput(top.dump(2) + '\n');
+  const TableRow fields = {"duration_ms", "max_duration_ms", "executions", "rows_read",
+                           "rows_written"};
+  std::vector<TableRow> rows(1);
+  for (const std::string& field : fields) rows[0].push_back(absl::AsciiStrToUpper(field));
+  rows[0].emplace_back("SQL");
+  for (const Json& statement : top.at("statements")) {
+    TableRow& row = rows.emplace_back();
+    for (const std::string& field : fields)
+      row.push_back((statement.at("is_estimate") == true ? "~" : "") + statement.at(field).dump());
+    row.push_back(statement.at("sql").get<std::string>());
+  }
+  return WriteStandardOutput(FormatTable(std::move(rows)) + FormatMissingNodes(top));
+}
+
+void AddTopStatementsCommand(CLI::App& db) {
+  CLI::App& command =
+      *db.add_subcommand("top-statements", "Show the statements that cost a database the most.");
+  const auto options = std::make_shared<StatementOptions>();
+  command.add_option("name", options->database_name, "Name of the database.")->required();
+  command.add_option("--sort", options->sort_counter,
+                     "duration_ms, executions, rows_read or rows_written.");
+  command.add_option("--limit", options->max_row_count, "Maximum number of rows.");
+  command.add_flag("--json", options->prints_json, "Print the result as JSON.");
+  SetClientAction(command,
+                  [=](NodeClient& client) { return PrintTopStatements(client, *options); });
+}
+
 }  // namespace
 
 void AddTopCommand(CLI::App& db) {
+  AddTopStatementsCommand(db);
   CLI::App& command = *db.add_subcommand("top", "Show the databases that use the most right now.");
   const auto options = std::make_shared<TopOptions>();
   std::vector<std::string> counter_names;

@@ -28,7 +28,8 @@ enum class PeerMethod : uint8_t {
   kAccessCache,     // Format level 4.
   kReserveRowids,   // Format level 4.
   kScanDatabases,   // Format level 4.
-  kMaxValue = kScanDatabases,
+  kListStatements,  // Format level 4.
+  kMaxValue = kListStatements,
 };
 
 // A dedicated, ordered, two-way message connection, used for replication. Thread-safe. It fails

@@ -14,6 +14,7 @@
 #include "database/purge/cache_sweeper.h"
 #include "database/replication/publisher.h"
 #include "database/routing/routed_session.h"
+#include "database/statement_collector.h"
 #include "storage/cache/disk_cache.h"
 
 namespace wakedb {
@@ -61,6 +62,10 @@ class NodeDatabaseService final : public DatabaseService {
     node_.peers.SetCallHandler(PeerMethod::kReserveRowids,
                                [this](std::string_view message, const ByteSink&) {
                                  return HandleRowidReservation(primaries_, message);
+                               });
+    node_.peers.SetCallHandler(PeerMethod::kListStatements,
+                               [this](std::string_view message, const ByteSink&) {
+                                 return statement_collector_.HandlePeerRequest(message);
                                });
     node_.peers.SetCallHandler(PeerMethod::kSampleUsage,
                                [this](std::string_view message, const auto&...) {
@@ -121,6 +126,11 @@ class NodeDatabaseService final : public DatabaseService {
     if (!router_.HasRoute(name))
       RETURN_IF_ERROR(catalog_.FindManifestOrHint(name, accept_hint, {deadline}));
     return {};
+  }
+
+  Result<TopStatements> FetchTopStatements(const std::string& name,
+                                           std::optional<WallTime> token_issue_time) override {
+    return statement_collector_.FetchTopStatements(name, token_issue_time);
   }
 
   Administration& GetAdministration() override { return *administration_; }
@@ -195,6 +205,7 @@ class NodeDatabaseService final : public DatabaseService {
                             },
                             [this](const std::string& name) { return OpenSession(name); }}};
   ListingService listings_{node_, catalog_};
+  StatementCollector statement_collector_{node_, catalog_};
   UsageSampler usage_sampler_{node_, primaries_, replicas_};
   const std::unique_ptr<Administration> administration_ =
       CreateClusterAdministration({node_, catalog_, control_, relocations_, usage_sampler_,

@@ -7,6 +7,7 @@
 #include "database/api/administration.h"
 #include "database/api/options.h"
 #include "database/api/session.h"
+#include "database/api/top_statements.h"
 #include "database/common/revocation_tracker.h"
 
 namespace wakedb {
@@ -22,6 +23,10 @@ class DatabaseService {
 
   // Fails with kNotFound for an unknown database, and wakes nothing. It can miss a recent deletion.
   virtual Status CheckDatabaseExists(const std::string& name, TimePoint deadline) = 0;
+
+  // Wakes nothing. `token_issue_time` is as in QueryRequest.
+  virtual Result<TopStatements> FetchTopStatements(const std::string& name,
+                                                   std::optional<WallTime> token_issue_time) = 0;
 
   virtual Administration& GetAdministration() = 0;
   virtual RevocationTracker& GetRevocations() = 0;

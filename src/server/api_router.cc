@@ -9,6 +9,7 @@
 #include "server/audit_log.h"
 #include "server/json_writer.h"
 #include "server/responses.h"
+#include "server/top_statements_endpoint.h"
 #include "server/websocket.h"
 
 namespace wakedb {
@@ -17,6 +18,7 @@ namespace {
 constexpr std::string_view kAdminPrefix = "/admin/v1/";
 constexpr std::string_view kDatabasePrefix = "/db/";
 constexpr std::string_view kCursorPath = "v3/cursor";
+constexpr std::string_view kTopStatementsPath = "top-statements";
 
 bool IsPipelinePath(std::string_view path) {
   return path == "v2/pipeline" || path == "v3/pipeline";
@@ -146,7 +148,7 @@ Status ApiRouter::RouteSqlRequest(HttpExchange& exchange, Endpoint& endpoint) {
   } else if (path == "v1" || path == "v2" || path == "v3") {
     if (RequireMethod(exchange, "GET")) SendJsonResponse(exchange, 200, "{}");
     return {};
-  } else {
+  } else if (path != kTopStatementsPath) {
     return MakeError(ErrorCode::kNotFound,
                      "unknown path {}: SQL goes to /db/NAME/v2/pipeline, and a driver's URL needs "
                      "the trailing slash of /db/NAME/",
@@ -161,6 +163,9 @@ Status ApiRouter::RouteSqlRequest(HttpExchange& exchange, Endpoint& endpoint) {
   if (endpoint == Endpoint::kWebSocket) {
     return websocket_endpoint_.ServeConnection(exchange, *database_name, *options);
   }
+  if (path == kTopStatementsPath)
+    return RequireMethod(exchange, "GET") ? ServeTopStatements(context_, exchange, *database_name)
+                                          : Status();
   if (!RequireMethod(exchange, "POST")) return {};
   if (is_version_1) return http_endpoint_.HandleVersion1Request(exchange, *database_name, *options);
   StreamUrl url{.encoded_checkpoint = std::string(encoded_checkpoint), .options = *options};

@@ -27,8 +27,12 @@ prometheus::Gauge& GetConnectionGauge() {
 
 class SqliteConnection final : public Connection {
  public:
-  SqliteConnection(uint32_t page_size, uint64_t max_size_bytes, const SqlOptions& options)
-      : page_size_(page_size), max_size_bytes_(max_size_bytes), options_(options) {
+  SqliteConnection(uint32_t page_size, uint64_t max_size_bytes, const SqlOptions& options,
+                   UsageObserver* observer)
+      : page_size_(page_size),
+        max_size_bytes_(max_size_bytes),
+        options_(options),
+        observer_(observer) {
     GetConnectionGauge().Increment();
   }
 
@@ -56,9 +60,9 @@ class SqliteConnection final : public Connection {
     state_->governor.StartProgram(context);
     state_->reuse.RecordAccess(context.is_read_only);
     const bool was_in_transaction = IsInTransaction();
-    const Duration start_cpu_time = GetRuntime().GetFiberCpuTime();
+    state_->governor.GetMeter().StartProgram(context.read_context, observer_);
     const Status status = RunSteps(program, context);
-    context.read_context.cpu_time += GetRuntime().GetFiberCpuTime() - start_cpu_time;
+    state_->governor.GetMeter().FinishProgram();
     if (state_->transaction.InterceptsStatements() && !was_in_transaction &&
         IsStatelessRead(program)) {
       state_->transaction.ClearFailedCommit();
@@ -182,14 +186,18 @@ class SqliteConnection final : public Connection {
       writer.VisitStepBegin(index);
       const size_t initial_result_size = context.results.size();
       StepSummary summary;
+      ProgramMeter& meter = state_->governor.GetMeter();
+      meter.StartStep(program.steps[index], start_time);
       const SqlStatus status = ExplainFailure(runner.RunStep(index, summary));
-      RETURN_IF_ERROR(state_->governor.GetFatalStatus());
-      if (context.miss) {
+      const Status& fatal_status = state_->governor.GetFatalStatus();
+      if (context.miss && fatal_status) {
         context.results.clear();
         break;
       }
       const TimePoint end_time = GetTime();
       summary.duration = end_time - std::exchange(start_time, end_time);
+      meter.FinishStep(summary, /*is_completed=*/fatal_status.has_value());
+      RETURN_IF_ERROR(fatal_status);
       summary.is_autocommit = !IsInTransaction();
       outcomes[index] = status ? StepOutcome::kSucceeded : StepOutcome::kFailed;
       if (status) {
@@ -235,6 +243,7 @@ class SqliteConnection final : public Connection {
   const uint32_t page_size_;
   const uint64_t max_size_bytes_;
   const SqlOptions options_;
+  UsageObserver* const observer_;
   uint64_t program_count_ = 0;
   // Created by the next program if it is empty.
   std::optional<SqlConnectionState> state_;
@@ -243,8 +252,9 @@ class SqliteConnection final : public Connection {
 }  // namespace
 
 Result<std::unique_ptr<Connection>> OpenConnection(uint32_t page_size, uint64_t max_size_bytes,
-                                                   const SqlOptions& options) {
-  return std::make_unique<SqliteConnection>(page_size, max_size_bytes, options);
+                                                   const SqlOptions& options,
+                                                   UsageObserver* observer) {
+  return std::make_unique<SqliteConnection>(page_size, max_size_bytes, options, observer);
 }
 
 }  // namespace wakedb

@@ -12,6 +12,7 @@ namespace wakedb {
 
 class InputSource;
 class PrefetchList;
+class UsageObserver;
 
 // A program yields after running for this long.
 inline constexpr Duration kSqlTimeSlice = 1ms;
@@ -164,7 +165,9 @@ class Connection {
 };
 
 // Reads no page and never suspends. Writes past `max_size_bytes` fail with SQLITE_FULL.
+// `observer`, if not null, must be alive while a program runs.
 Result<std::unique_ptr<Connection>> OpenConnection(uint32_t page_size, uint64_t max_size_bytes,
-                                                   const SqlOptions& options);
+                                                   const SqlOptions& options,
+                                                   UsageObserver* observer = nullptr);
 
 }  // namespace wakedb

@@ -150,6 +150,7 @@ void ResourceGovernor::YieldIfDue() {
   const bool is_virtual = same_time_count_ >= kChecksPerVirtualTimeSlice;
   if (!is_virtual && now - slice_start_ < kSqlTimeSlice) return;
   has_yielded_ = true;
+  meter_.ReportProgress(now);
   is_virtual ? SleepFor(kSqlTimeSlice) : YieldFiber();
   const Status status =
       fatal_status_ ? context_->host.FinishTimeSlice(is_virtual ? kSqlTimeSlice : Duration::zero())

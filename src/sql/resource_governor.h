@@ -6,6 +6,7 @@
 #include "runtime/memory_budget.h"
 #include "runtime/runtime.h"
 #include "sql/connection.h"
+#include "sql/program_meter.h"
 #include "sql/sqlite_api.h"
 
 namespace wakedb {
@@ -23,6 +24,7 @@ class ResourceGovernor {
       : options_(options), authorizer_(authorizer) {}
 
   const SqlOptions& GetOptions() const { return options_; }
+  ProgramMeter& GetMeter() { return meter_; }
 
   // Charges the connection to the database of the current fiber, or fails with kOverloaded.
   Status AdmitConnection();
@@ -86,6 +88,7 @@ class ResourceGovernor {
   size_t heap_bytes_ = 0;
   // Null outside a program.
   ExecutionContext* context_ = nullptr;
+  ProgramMeter meter_;
   ResourceCharge connection_charge_{Resource::kSqlConnections};
   // What the connection holds between programs.
   ResourceCharge memory_charge_{Resource::kMemory};

@@ -156,3 +156,23 @@ test("administration and refused tokens are logged with a fingerprint", async (c
   );
   assert.ok(!readFileSync(logPath, "utf8").includes(token));
 });
+
+test("every view of usage includes a statement that is still running", async (context) => {
+  const cli = await CommandLine.startWithCluster(context);
+  cli.runWakedb("db create shop");
+  const sql =
+    "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT max(i) FROM n";
+  const { child } = cli.startInteractive(
+    cli.executable,
+    "shell",
+    "shop",
+    `CREATE TABLE t AS ${sql}`,
+  );
+  await waitUntil("the totals rise", () => cli.runJson("db show shop").usage.cpu_time_us > 200_000);
+  await waitUntil("a sample has CPU time", () => {
+    const [{ usage }] = cli.runJson("db top --seconds 1").databases;
+    return usage.cpu_time_us > 0 && usage.requests === 0;
+  });
+  assert.match(cli.runWakedb("db top-statements shop"), /^[\d.]+ +[\d.]+ +0 .* CREATE TABLE t AS/m);
+  assert.equal(child.exitCode, null);
+});

@@ -135,3 +135,19 @@ test("a default staleness bound applies only to the reads that chose it", async 
     await connection.close();
   });
 });
+
+test("below format level 4, HTTP requests ignore a default bound", async (context) => {
+  const { nodes, createToken } = await startClusterWithTokens(context, undefined, [
+    "--max-format-level=3",
+  ]);
+  const authToken = createToken("--all-databases", "--admin", "--max-staleness-ms=60000");
+  await createDatabase({ ...nodes[0], authToken }, "shop");
+  await openClient(context, { ...nodes[0], authToken }, "shop").execute("CREATE TABLE items (id)");
+  const url = getDatabaseUrl(nodes[1], "shop");
+  const headers = { "Wakedb-Max-Staleness-Ms": 60000 };
+  await waitUntil(
+    "a replica answers",
+    async () => (await readOverHttp(url, authToken, headers)) === "replica",
+  );
+  assert.equal(await readOverHttp(url + BOUND_SEGMENTS, authToken), "primary");
+});

@@ -23,7 +23,8 @@ ConnectionPool& ConnectionPool::SelectPool(bool is_read_only) {
   if (!has_read_only_pool_) {
     const std::lock_guard lock(mutex_);
     if (!read_only_pool_)
-      read_only_pool_ = std::make_unique<ConnectionPool>(page_size_, max_size_bytes_, options_);
+      read_only_pool_ =
+          std::make_unique<ConnectionPool>(page_size_, max_size_bytes_, options_, observer_);
     has_read_only_pool_ = true;
   }
   return *read_only_pool_;
@@ -67,7 +68,8 @@ Result<ConnectionPool::ReadOutcome> ConnectionPool::TryWarmRead(const Program& p
     std::optional<std::unique_ptr<Connection>> connection = TakeWarmConnection();
     if (!connection) return ReadOutcome::kNotTried;
     if (!*connection) {
-      ASSIGN_OR_RETURN(*connection, OpenConnection(page_size_, max_size_bytes_, options_));
+      ASSIGN_OR_RETURN(*connection,
+                       OpenConnection(page_size_, max_size_bytes_, options_, observer_));
     }
     ExecutionContext attempt = context;
     attempt.may_stop_at_miss = true;
@@ -128,7 +130,7 @@ Result<std::unique_ptr<Connection>> ConnectionPool::AcquireConnection(bool is_wr
 Result<std::unique_ptr<Connection>> ConnectionPool::AcquireSpareConnection() {
   if (const std::lock_guard lock(mutex_); !spare_.connections.empty())
     return spare_.PopConnection();
-  return OpenConnection(page_size_, max_size_bytes_, options_);
+  return OpenConnection(page_size_, max_size_bytes_, options_, observer_);
 }
 
 void ConnectionPool::ReleaseConnection(std::unique_ptr<Connection> connection, bool has_committed) {

@@ -23,8 +23,12 @@ namespace wakedb {
 // worker keeps a warm one to itself, so that it stays in that core's cache (journal/warm-path.md).
 class ConnectionPool {
  public:
-  ConnectionPool(uint32_t page_size, uint64_t max_size_bytes, const SqlOptions& options)
-      : page_size_(page_size), max_size_bytes_(max_size_bytes), options_(options) {}
+  ConnectionPool(uint32_t page_size, uint64_t max_size_bytes, const SqlOptions& options,
+                 UsageObserver* observer)
+      : page_size_(page_size),
+        max_size_bytes_(max_size_bytes),
+        options_(options),
+        observer_(observer) {}
 
   // Read-only access has a pool of its own. A SQLite instance that it has corrupted could otherwise
   // answer, and write, for a request with full access.
@@ -94,6 +98,7 @@ class ConnectionPool {
   const uint32_t page_size_;
   const uint64_t max_size_bytes_;
   const SqlOptions& options_;
+  UsageObserver* const observer_;
   std::vector<WorkerSlot> slots_{GetRuntime().GetWorkerCount()};
   // Lets the requests of most databases skip the slots. Written under `mutex_`.
   std::atomic<bool> uses_slots_ = false;

@@ -82,7 +82,9 @@ class alignas(64) DatabaseCopy {
         transaction_mode_(manifest.transaction_mode),
         has_remote_home_(&node.stores.GetStore(manifest.home_region) != &node.GetLocalStore()),
         pages_(std::move(pages)),
-        connections_(manifest.snapshot.page_size, manifest.max_size_bytes, node.options.sql),
+        usage_meter_(id_, node.statements),
+        connections_(manifest.snapshot.page_size, manifest.max_size_bytes, node.options.sql,
+                     &usage_meter_),
         policy_(manifest.policy) {
     memory_charge_.SetAmount(kIdleBytes, name_);
   }

@@ -4,6 +4,7 @@
 #include "database/api/options.h"
 #include "database/common/commit_clock.h"
 #include "database/common/cpu_budget.h"
+#include "database/common/statement_statistics.h"
 #include "database/common/upload_tracker.h"
 #include "runtime/runtime.h"
 
@@ -20,6 +21,7 @@ struct NodeContext {
   mutable CpuBudget long_program_budget{0.2 * GetRuntime().GetSharedWorkerCount()};
   mutable CommitClock clock{GetLocalNode(), GetLocalStore(), membership, options.max_clock_lead};
   mutable UploadTracker uploads;
+  mutable StatementStatistics statements;
 
   const NodeInfo& GetLocalNode() const { return *peers.GetLocalNode(); }
   ObjectStore& GetLocalStore() const { return stores.GetStore(GetLocalNode().region); }

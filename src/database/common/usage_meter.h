@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "database/common/statement_statistics.h"
 #include "runtime/runtime.h"
-#include "storage/snapshot.h"
 #include "storage/usage.h"
 
 namespace wakedb {
@@ -15,18 +15,26 @@ inline constexpr Duration kUsageCheckpointInterval = 5min;
 
 // Counts the programs of one primary or replica exactly. Each worker writes only its own cache
 // line, without a locked instruction (journal/usage-accounting.md). Thread-safe.
-class UsageMeter {
+class UsageMeter final : public UsageObserver {
  public:
-  void RecordProgram(const ReadContext& context, uint64_t rows_written, bool counts_as_request) {
+  UsageMeter(DatabaseId database_id, StatementStatistics& statements)
+      : database_id_(database_id), statements_(statements) {}
+
+  // Call it when a program has ended.
+  void RecordProgram(uint64_t rows_written, bool counts_as_request) {
     WorkerCounters& counters = counters_[GetRuntime().GetWorkerIndex()];
-    const auto add_amount = [](std::atomic<uint64_t>& counter, uint64_t amount) {
-      counter.store(counter.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
-    };
-    add_amount(counters.request_count, counts_as_request ? 1 : 0);
-    add_amount(counters.rows_written, rows_written);
-    add_amount(counters.pages_read, context.page_read_count);
-    // The CPU clock is extrapolated between samples, so it can step back.
-    add_amount(counters.cpu_time_ns, std::max(context.cpu_time, Duration::zero()) / 1ns);
+    AddAmount(counters.request_count, counts_as_request ? 1 : 0);
+    AddAmount(counters.rows_written, rows_written);
+  }
+
+  void RecordWork(Duration cpu_time, uint64_t page_read_count) override {
+    WorkerCounters& counters = counters_[GetRuntime().GetWorkerIndex()];
+    AddAmount(counters.pages_read, page_read_count);
+    AddAmount(counters.cpu_time_ns, cpu_time / 1ns);
+  }
+
+  void RecordStatement(std::string_view sql, const StatementProgress& progress) override {
+    statements_.RecordStatement(database_id_, sql, progress);
   }
 
   void PrefetchCounters() const {
@@ -52,6 +60,12 @@ class UsageMeter {
     std::atomic<uint64_t> cpu_time_ns;
   };
 
+  static void AddAmount(std::atomic<uint64_t>& counter, uint64_t amount) {
+    counter.store(counter.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
+  }
+
+  const DatabaseId database_id_;
+  StatementStatistics& statements_;
   std::vector<WorkerCounters> counters_{GetRuntime().GetWorkerCount()};
 };
 

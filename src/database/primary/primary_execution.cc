@@ -86,7 +86,7 @@ class PrimaryExecution {
     const bool is_final = executed || !MayRouterRetry(executed.error().code);
     const uint64_t change_count =
         context.state.total_change_count - query_.envelope.session.portable.total_change_count;
-    primary_.GetUsageMeter().RecordProgram(read_context_, is_final ? change_count : 0,
+    primary_.GetUsageMeter().RecordProgram(is_final ? change_count : 0,
                                            is_final && !query_.request.program.steps.empty());
   }
 

@@ -121,7 +121,7 @@ Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, FormatLevel format_level
   const Status executed = replica.GetIsolation().RunProgram(
       CpuIsolation::ProgramKind::kStatelessRead, context, request.stop_token, execute);
   // The primary counts a read that it has to repeat.
-  replica.GetUsageMeter().RecordProgram(read_context, /*rows_written=*/0,
+  replica.GetUsageMeter().RecordProgram(/*rows_written=*/0,
                                         executed && priority == StorePriority::kQuery);
   RETURN_IF_ERROR(executed);
   answer.response.timing.cpu_time = read_context.cpu_time;

@@ -128,7 +128,7 @@ Result<std::optional<QueryAnswer>> ReplicaTransactionExecutor::TryExecuteQuery(
   const bool is_answered = outcome && outcome != kNeedsUpgrade;
   const uint64_t change_count = answer.session.portable.total_change_count -
                                 query.envelope.session.portable.total_change_count;
-  replica.GetUsageMeter().RecordProgram(read_context, is_answered ? change_count : 0,
+  replica.GetUsageMeter().RecordProgram(is_answered ? change_count : 0,
                                         is_answered && !query.request.program.steps.empty());
   // A program that broke its connection would do the same on the primary.
   if (has_streamed || outcome.HasError(ErrorCode::kLimitExceeded) ||

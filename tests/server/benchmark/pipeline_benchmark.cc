@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/metrics.h"
+#include "database/common/statement_statistics.h"
 #include "runtime/real/real_runtime.h"
 #include "server/authenticator.h"
 #include "server/freshness_hints.h"
@@ -97,6 +98,22 @@ void ReportAuthentication() {
               [&] { streams.CloseStream(**streams.OpenStream("shop")); });
 }
 
+void ReportTopStatements() {
+  StatementStatistics statistics;
+  const DatabaseId database_id = GenerateUniqueId();
+  const std::string short_sql = "SELECT id, name, email, balance FROM users WHERE id = ?";
+  std::string long_sql = "INSERT INTO users VALUES (0)";
+  while (long_sql.size() < kMiB) long_sql += ", (1234567, 'ada.lovelace@example.com')";
+  TimePoint time = GetTime();
+  const auto record_statement = [&](std::string_view sql, Duration duration) {
+    time += 2 * duration;
+    statistics.RecordStatement(database_id, sql, {time, duration, duration, 1, 0, true});
+  };
+  ReportStage("top statements: 5 us, sampled", [&] { record_statement(short_sql, 5us); });
+  ReportStage("top statements: 10 ms, recorded", [&] { record_statement(short_sql, 10ms); });
+  ReportStage("top statements: 10 ms, 1 MiB of SQL", [&] { record_statement(long_sql, 10ms); });
+}
+
 void ReportMetrics() {
   RequestMetrics metrics;
   ReportStage("record metrics",
@@ -120,6 +137,7 @@ int main() {
   wakedb::RunOnRealRuntime({}, [] {
     wakedb::ReportCodecs();
     wakedb::ReportAuthentication();
+    wakedb::ReportTopStatements();
     wakedb::ReportMetrics();
   });
 }

@@ -1,0 +1,54 @@
+#include "database/statement_collector.h"
+
+#include "database/common/revocation_tracker.h"
+
+namespace wakedb {
+namespace {
+
+constexpr Duration kReplyTimeout = 3s;
+
+}  // namespace
+
+Result<TopStatements> StatementCollector::FetchTopStatements(
+    const std::string& name, std::optional<WallTime> token_issue_time) {
+  RETURN_IF_ERROR(node_.RequireUpgradedCluster("listing top statements", FormatLevel::kV4));
+  if (!limiter_.AdmitLine(name, GetTime())) {
+    return MakeError(ErrorCode::kOverloaded,
+                     "a node lists top statements at most {} times a second, and {} per database",
+                     LogRateLimiter::kMaxLinesPerSecond, LogRateLimiter::kMaxLinesPerKey);
+  }
+  // The id excludes an earlier database of this name.
+  ASSIGN_OR_RETURN(const VersionedManifest stored,
+                   catalog_.FindManifest(name, {GetTime() + node_.options.request_timeout}));
+  RETURN_IF_ERROR(CheckTokenIssueTime(name, token_issue_time, stored.manifest.revocation_time));
+  const std::string message = SerializeValue(stored.manifest.database_id);
+  const auto fetch_statements = [&](const NodeInfo& target) -> Result<StatementList> {
+    ASSIGN_OR_RETURN(const std::string reply,
+                     target.id == node_.GetLocalNode().id
+                         ? HandlePeerRequest(message)
+                         : node_.peers.CallPeer(target, PeerMethod::kListStatements, message,
+                                                GetTime() + kReplyTimeout, nullptr));
+    return DeserializeValue<StatementList>(reply, "statement list");
+  };
+  TopStatements top;
+  std::map<std::string, StatementTotals> totals_by_sql;
+  TaskGroup group;
+  for (const NodeStatus& status : node_.membership.ListNodes()) {
+    if (status.state == NodeState::kDown) continue;
+    group.SpawnTask([&, target = status.node] {
+      const Result<StatementList> statements = fetch_statements(*target);
+      if (!statements) return top.missing_node_ids.push_back(target->id);
+      for (const auto& [sql, totals] : *statements) totals_by_sql[sql] += totals;
+    });
+  }
+  group.JoinAll();
+  top.statements.assign(totals_by_sql.begin(), totals_by_sql.end());
+  return top;
+}
+
+Result<std::string> StatementCollector::HandlePeerRequest(std::string_view message) {
+  ASSIGN_OR_RETURN(const auto database_id, DeserializeValue<DatabaseId>(message, "database id"));
+  return SerializeValue(node_.statements.ListStatements(database_id));
+}
+
+}  // namespace wakedb
