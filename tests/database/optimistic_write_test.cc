@@ -69,6 +69,29 @@ TEST(OptimisticWrite, WarmWriteDoesNotWaitForThePagesOfAColdOne) {
   }
 }
 
+TEST(OptimisticWrite, WarmWriteDoesNotWaitForThePagesOfARepetition) {
+  RunWithCluster(MakeColdOptions(), [](TestCluster& cluster) {
+    CreateColdDatabase(cluster);
+    DelayLayerReads(cluster, 1s);
+    bool is_finished = false;
+    TaskGroup tasks;
+    // The second execution needs another row than the first.
+    tasks.SpawnTask([&] {
+      EXPECT_OK(cluster.ExecuteSql("us-0", {"UPDATE items SET value = value || ' x' WHERE id = "
+                                            "(SELECT 1000 + 1000 * min(total, 1) FROM counter)"}));
+      is_finished = true;
+    });
+    while (!is_finished) {
+      SleepFor(50ms);
+      const TimePoint start_time = GetTime();
+      ASSERT_OK(cluster.ExecuteSql("us-0", {kIncrement}));
+      EXPECT_LT(GetTime() - start_time, 500ms);
+    }
+    EXPECT_EQ(QueryInteger(cluster, kCountUpdates), 1);
+    EXPECT_EQ(QueryInteger(cluster, "SELECT length(value) FROM items WHERE id = 2000"), 3002);
+  });
+}
+
 TEST(OptimisticWrite, OpenTransactionHoldsTheLockWhenItsResultsLeave) {
   for (const bool has_conflict : {false, true}) {
     RunWithCluster(MakeColdOptions(), [&](TestCluster& cluster) {

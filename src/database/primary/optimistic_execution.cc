@@ -24,6 +24,7 @@ OptimisticExecution::~OptimisticExecution() {
 }
 
 bool OptimisticExecution::TryStartUnlocked() {
+  if (is_repetition_) return false;
   is_counted_ = primary_.GetUnlockPolicy().TryStartUnlocked(primary_.GetWriteQueue().IsRunning());
   if (is_counted_) state_ = State::kUnlocked;
   is_contended_ = is_counted_;
@@ -48,7 +49,7 @@ void OptimisticExecution::HandlePageMiss() {
   const std::shared_ptr<WriteTransaction> transaction = transaction_.lock();
   if (!transaction) return;
   UnlockPolicy& policy = primary_.GetUnlockPolicy();
-  if (!std::exchange(has_missed_, true)) policy.RecordMiss();
+  if (!is_repetition_ && !std::exchange(has_missed_, true)) policy.RecordMiss();
   if (state_ != State::kLocked || !policy.TryUnlock()) return;
   is_counted_ = true;
   state_ = State::kUnlocked;

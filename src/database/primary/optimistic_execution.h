@@ -10,7 +10,9 @@ namespace wakedb {
 // the caller repeats the program, whose pages are now cached. One fiber uses it at a time.
 class OptimisticExecution {
  public:
-  explicit OptimisticExecution(Primary& primary) : primary_(primary) {}
+  // A repetition rarely misses a page, so it starts in the write queue and predicts no misses.
+  OptimisticExecution(Primary& primary, bool is_repetition)
+      : primary_(primary), is_repetition_(is_repetition) {}
   OptimisticExecution(const OptimisticExecution&) = delete;
   ~OptimisticExecution();
 
@@ -36,6 +38,7 @@ class OptimisticExecution {
   enum class State : uint8_t { kLocked, kUnlocked, kRetained, kConflict };
 
   Primary& primary_;
+  const bool is_repetition_;
   WriteQueue::Turn* turn_ = nullptr;
   State state_ = State::kLocked;
   // Expired between transactions.

@@ -18,12 +18,17 @@ Status ProgramScheduler::ExecuteProgram(ExecutionContext& context, const Program
 }
 
 Status ProgramScheduler::RestartProgram(ExecutionContext& context) {
+  RETURN_IF_ERROR(DiscardResults(context));
+  return ExecuteInOrder(context);
+}
+
+Status ProgramScheduler::DiscardResults(ExecutionContext& context) const {
   if (validator_.HasCommitted()) {
     return MakeError(ErrorCode::kInternal, "cannot restart a program that has committed");
   }
   context.state = query_.envelope.session.portable;
   context.results.clear();
-  return ExecuteInOrder(context);
+  return {};
 }
 
 void ProgramScheduler::HandlePageMiss() {
@@ -51,14 +56,18 @@ bool ProgramScheduler::IsUnboundWrite() const {
 }
 
 Status ProgramScheduler::ExecuteOptimistically(ExecutionContext& context) {
-  host_.SetOptimisticExecution(&optimistic_.emplace(primary_));
-  Status status = ExecuteInOrder(context);
-  const bool has_conflict = optimistic_->HasConflict();
-  host_.SetOptimisticExecution(nullptr);
-  optimistic_.reset();
-  if (!has_conflict) return status;
-  read_context_.is_commit_unlikely = false;
-  return RestartProgram(context);
+  // The second execution runs on a newer state, where it can need the siblings of a full page.
+  for (const bool is_repetition : {false, true}) {
+    host_.SetOptimisticExecution(&optimistic_.emplace(primary_, is_repetition));
+    Status status = ExecuteInOrder(context);
+    const bool has_conflict = optimistic_->HasConflict();
+    host_.SetOptimisticExecution(nullptr);
+    optimistic_.reset();
+    if (!has_conflict) return status;
+    read_context_.is_commit_unlikely = false;
+    RETURN_IF_ERROR(DiscardResults(context));
+  }
+  return ExecuteInOrder(context);
 }
 
 Status ProgramScheduler::ExecuteInOrder(ExecutionContext& context) {

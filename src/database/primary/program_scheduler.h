@@ -24,13 +24,14 @@ class ProgramScheduler {
   // if the session still needs it.
   Status ExecuteProgram(ExecutionContext& context, const Program& program,
                         TransactionUpgrade* upgrade = nullptr);
-  // Every execution after the first starts here. No result may have been streamed.
+  // Runs the program again, with the write lock throughout. No result may have been streamed.
   Status RestartProgram(ExecutionContext& context);
   void HandlePageMiss();
 
  private:
   CpuIsolation::ProgramKind GetProgramKind() const;
   bool IsUnboundWrite() const;
+  Status DiscardResults(ExecutionContext& context) const;
   Status ExecuteOptimistically(ExecutionContext& context);
   Status ExecuteInOrder(ExecutionContext& context);
   Status ExecuteOnConnection(ExecutionContext& context);
@@ -47,7 +48,7 @@ class ProgramScheduler {
   TransactionUpgrade* upgrade_ = nullptr;
   // Evaluated before the program has a connection.
   const bool is_repeatable_;
-  // Set during the first execution of a repeatable program.
+  // Set during the first two executions of a repeatable program.
   std::optional<OptimisticExecution> optimistic_;
   bool has_started_unlocked_ = false;
 };
