@@ -14,6 +14,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [When a database sleeps](sleep-policy.md)
 - [The cost of a sleep](sleep-cost.md)
 - [A wake in one round trip](one-round-wake.md)
+- [An interactive transaction that wakes its database](first-transaction.md)
 - [Membership and failure detection](membership.md)
 - [Reads on a store that is slower than the lease](slow-store.md)
 - [A node that writes heartbeats but cannot serve](resignation.md)

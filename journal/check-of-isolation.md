@@ -37,11 +37,11 @@ The next 233 pauses, four runs with that seed among them, did not repeat it. No 
 | [An abort reveals an unconfirmed commit](bugs/transaction-01-abort-reveals-lost-commit.md) | Reading, then a differential case | Fixed |
 | A replica counted its snapshot as fresh when the request arrived. After a read with a bound of 60 s, one with 30 ms missed a write that was 80 ms old. | Reading, then two regions | Fixed before 6b7ae313 |
 | An early response's token could be newer than the transaction's state, if the log confirmed later commits during the check | Reading; not reproduced | Fixed, without a test |
-| [A retry on the same stream takes the lock](bugs/transaction-02-retry-after-conflict-takes-lock.md) | Reading | Open |
-| [A transaction without a write can conflict](bugs/transaction-03-commit-without-write-conflicts.md) | Irregular use | Open |
-| [A primary's first inserts can conflict](bugs/transaction-04-first-insert-after-wake-conflicts.md) | 24 clients that only insert | Open |
-| [Changing SQL text starves](bugs/transaction-05-changing-text-starves.md) | Reading | Open |
-| [`libsql` hides a conflict](bugs/transaction-06-libsql-hides-conflict.md) | Drivers | Open |
+| [A retry on the same stream takes the lock](bugs/transaction-02-retry-after-conflict-takes-lock.md) | Reading | Fixed later |
+| [A transaction without a write can conflict](bugs/transaction-03-commit-without-write-conflicts.md) | Irregular use | Fixed later |
+| [A primary's first inserts can conflict](bugs/transaction-04-first-insert-after-wake-conflicts.md) | 24 clients that only insert | Fixed later |
+| [Changing SQL text starves](bugs/transaction-05-changing-text-starves.md) | Reading | Fixed later |
+| [`libsql` hides a conflict](bugs/transaction-06-libsql-hides-conflict.md) | Drivers | Fixed later |
 
 The random transactions found none of these. They would not have found the leak either, because none of their statements aborts a transaction.
 

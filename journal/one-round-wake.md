@@ -64,7 +64,7 @@ one node on 4 cores of a busy 32-core machine, one run each. The first row is 8a
 The first run had disk errors and misses, and a last window far slower than the others, so its second row is the fair one. The hedge changes only W5, and the further GETs only W4.
 The roofline is one hedged GET for a read, 20 / 56, and one hedged PUT for a write, 35 / 116. The profile applies a PUT at a uniformly random moment before its reply, which may flatter hedges of a CAS.
 
-An interactive first transaction still takes two PUTs. Its statements could be proved by F2 and its commit stored by the claim, but a refused claim would then end a transaction that the client has seen. That was not built.
+An interactive first transaction still takes two PUTs. Its statements could be proved by F2 and its commit stored by the claim, but a refused claim would then end a transaction that the client has seen. [Measurements](first-transaction.md) later chose to hedge its commit instead.
 
 ## Choice
 

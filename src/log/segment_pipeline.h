@@ -21,6 +21,7 @@ struct AppenderState {
 
   StreamWriter::ConfirmationHandler on_confirmed;
   SlotNumber max_retained_slots = 0;
+  bool hedges_next_record = false;
   std::optional<RecordRange> appended_range;
   Lsn first_queued_lsn = 0;
   Lsn released_lsn = 0;
@@ -57,7 +58,8 @@ class SegmentPipeline {
       : stream_id_(stream_id), options_(options) {}
 
   Status QueueRecord(const std::shared_ptr<AppenderState>& appender, RecordRef record);
-  // Assigns the oldest queued records to the next slot. Requires CanStartSlot().
+  // Assigns the oldest queued records to the next slot. Requires an open window, and records to
+  // assign or to repeat.
   SegmentBatch StartSlot();
   // Returns the appenders whose confirmed LSN rose.
   std::vector<Confirmation> ConfirmSlot(SlotNumber slot);
@@ -69,6 +71,8 @@ class SegmentPipeline {
 
   bool IsWindowOpen() const { return GetNextSlot() < confirmed_watermark_ + options_.window; }
   bool CanStartSlot() const { return !queue_.empty() && IsWindowOpen(); }
+  // Whether less than half of the window is in use.
+  bool HasSpareSlots() const { return GetNextSlot() < confirmed_watermark_ + options_.window / 2; }
   bool HasFullSegment() const { return queued_bytes_ >= options_.target_segment_bytes; }
   bool HasCapacity() const { return unconfirmed_bytes_ < options_.max_unconfirmed_bytes; }
   bool IsHoldingBackTrim(const AppenderState& appender) const;

@@ -25,6 +25,9 @@ constexpr Duration kStoreTimeout = 30s;
 // No commit waits for a slot that later ones repeat, so it is hedged only before it fills the
 // window.
 constexpr int kHedgeWindowDivisor = 4;
+// The slots that follow that of a hedged record. PUTs of different keys are more independent than
+// attempts of one (journal/first-transaction.md).
+constexpr size_t kHedgeSlotCount = 2;
 constexpr Duration kFailedSlotRetryDelay = 200ms;
 constexpr SlotNumber kDeleteBatchSize = 1024;
 // A running writer spreads a batch over this many round trips. A burst would occupy the connections
@@ -74,8 +77,12 @@ class PipelinedWriter final : public StreamWriter,
     return pipeline_.GetNextSlot();
   }
 
-  std::shared_ptr<LogAppender> CreateAppender(ConfirmationHandler on_confirmed) override {
-    return std::make_shared<Appender>(shared_from_this(), std::move(on_confirmed));
+  std::shared_ptr<LogAppender> CreateAppender(ConfirmationHandler on_confirmed,
+                                              bool hedges_first_record) override {
+    return std::make_shared<Appender>(
+        shared_from_this(),
+        AppenderState{std::move(on_confirmed), JitterFlushThreshold(options_.max_retained_slots),
+                      hedges_first_record});
   }
 
   Status WaitForCapacity(TimePoint deadline) override {
@@ -143,11 +150,8 @@ class PipelinedWriter final : public StreamWriter,
  private:
   class Appender final : public LogAppender {
    public:
-    Appender(std::shared_ptr<PipelinedWriter> writer, ConfirmationHandler on_confirmed)
-        : writer_(std::move(writer)),
-          state_(std::make_shared<AppenderState>(
-              AppenderState{std::move(on_confirmed),
-                            JitterFlushThreshold(writer_->options_.max_retained_slots)})) {}
+    Appender(std::shared_ptr<PipelinedWriter> writer, AppenderState state)
+        : writer_(std::move(writer)), state_(std::make_shared<AppenderState>(std::move(state))) {}
 
     Result<Lsn> AppendRecord(RecordRef record) override {
       return writer_->QueueRecord(state_, std::move(record));
@@ -201,11 +205,15 @@ class PipelinedWriter final : public StreamWriter,
     RETURN_IF_ERROR(CheckRunning());
     const bool was_batching = pipeline_.CanStartSlot();
     RETURN_IF_ERROR(pipeline_.QueueRecord(appender, std::move(record)));
-    if (pipeline_.CanStartSlot() && (!was_batching || pipeline_.HasFullSegment())) {
-      batch_ready_.NotifyAll();
-    }
+    has_hedged_record_ |= std::exchange(appender->hedges_next_record, false);
+    if (pipeline_.CanStartSlot() && (!was_batching || IsBatchDue())) batch_ready_.NotifyAll();
     GetMetrics().records.Increment();
     return appender->first_queued_lsn;
+  }
+
+  // Whether the queued records should not wait for the batch interval. Needs `mutex_`.
+  bool IsBatchDue() const {
+    return pipeline_.HasFullSegment() || (has_hedged_record_ && pipeline_.HasSpareSlots());
   }
 
   void RunBatchLoop() {
@@ -216,24 +224,32 @@ class PipelinedWriter final : public StreamWriter,
                              [&] { return stopped_ || pipeline_.CanStartSlot(); });
       const bool is_busy = GetTime() < next_batch_time;
       batch_ready_.WaitUntil(lock, next_batch_time, [&] {
-        return stopped_ || pipeline_.HasFullSegment() || GetTime() >= next_batch_time;
+        return stopped_ || IsBatchDue() || GetTime() >= next_batch_time;
       });
       if (stopped_) return;
       const Duration interval = std::min(
           options_.batch_interval, std::max(options_.min_batch_interval, mean_slot_latency_ / 2));
       next_batch_time = GetTime() + interval;
+      const bool is_hedged = std::exchange(has_hedged_record_, false) && pipeline_.HasSpareSlots();
       SegmentBatch batch = pipeline_.StartSlot();
       const bool expects_repetition =
-          is_busy && 2 * batch.parts.back()->byte_count <= options_.max_repeated_bytes;
+          (is_busy || is_hedged) &&
+          2 * batch.parts.back()->byte_count <= options_.max_repeated_bytes;
       const Duration min_hedge_interval =
           expects_repetition ? interval * options_.window / kHedgeWindowDivisor : Duration();
-      SpawnFiber(
-          [self = shared_from_this(), batch = std::move(batch), min_hedge_interval]() mutable {
-            const SlotNumber slot = batch.header.slot;
-            const SharedBytes bytes = self->encoder_.EncodeBatch(std::move(batch));
-            self->WriteSlot(slot, bytes, min_hedge_interval);
-          });
+      SpawnSlotWrite(std::move(batch), min_hedge_interval);
+      if (!is_hedged || !expects_repetition) continue;
+      for (size_t count = 0; count < kHedgeSlotCount && pipeline_.IsWindowOpen(); ++count)
+        SpawnSlotWrite(pipeline_.StartSlot(), min_hedge_interval);
     }
+  }
+
+  void SpawnSlotWrite(SegmentBatch batch, Duration min_hedge_interval) {
+    SpawnFiber([self = shared_from_this(), batch = std::move(batch), min_hedge_interval]() mutable {
+      const SlotNumber slot = batch.header.slot;
+      const SharedBytes bytes = self->encoder_.EncodeBatch(std::move(batch));
+      self->WriteSlot(slot, bytes, min_hedge_interval);
+    });
   }
 
   // A2: sends identical bytes until the slot is decided or the stream stops.
@@ -393,6 +409,8 @@ class PipelinedWriter final : public StreamWriter,
   // A slot was confirmed, or the lease was renewed.
   ConditionVariable progress_;
   ConditionVariable stop_requested_;
+  // The queue has a record whose appender asked for a hedge.
+  bool has_hedged_record_ = false;
   bool is_probe_requested_ = false;
   bool is_serving_probe_requests_ = false;
   SlotNumber first_undeleted_slot_ = 0;

@@ -89,7 +89,10 @@ class StreamWriter {
   // The `start_slot` of a claim (C1).
   virtual SlotNumber GetNextUnattemptedSlot() = 0;
 
-  virtual std::shared_ptr<LogAppender> CreateAppender(ConfirmationHandler on_confirmed) = 0;
+  // With `hedges_first_record`, that record does not wait for the batch interval, and is sent in
+  // three slots at once (A6), unless many slots are in flight.
+  virtual std::shared_ptr<LogAppender> CreateAppender(ConfirmationHandler on_confirmed,
+                                                      bool hedges_first_record = false) = 0;
 
   // Backpressure for AppendRecord(): waits while max_unconfirmed_bytes are unconfirmed. Fails with
   // kOverloaded at `deadline`, or with kFenced. It also waits while the store has answered nothing

@@ -1,3 +1,5 @@
+#include <absl/strings/str_join.h>
+
 #include "tests/database/test_cluster.h"
 
 namespace wakedb {
@@ -35,6 +37,13 @@ int64_t QueryInteger(TestCluster& cluster, const std::string& sql) {
 std::string GetErrorCode(Client& client, const std::string& sql) {
   const Result<QueryResult> result = client.SendRequest({MakeProgram({sql})});
   return result ? result->steps.at(0).error_code : result.error().message;
+}
+
+// If it is, this waits for the idle timeout of the lock's transaction.
+bool IsWriteLockHeld(TestCluster& cluster) {
+  const TimePoint start_time = GetTime();
+  EXPECT_OK(cluster.ExecuteSql("us-0", {"BEGIN IMMEDIATE", "ROLLBACK"}));
+  return GetTime() - start_time > 1s;
 }
 
 void SetConcurrentMode(TestCluster& cluster) {
@@ -322,6 +331,117 @@ TEST(ConcurrentTransaction, SlowTransactionDoesNotStarve) {
       EXPECT_EQ(QueryInteger(cluster, kReadFirst), increment_count);
     });
   }
+}
+
+TEST(ConcurrentTransaction, AttemptsWithDifferentTextDoNotStarve) {
+  const std::function<std::string(int id, int attempt)> query_makers[] = {
+      [](int id, int attempt) { return fmt::format("id = {} /* trace {} */", id, attempt); },
+      [](int id, int attempt) { return fmt::format("id = {} AND id > -{}.5", id, attempt); },
+      [](int id, int attempt) {
+        return fmt::format("id IN ({}{})", id,
+                           absl::StrJoin(std::vector<std::string>(attempt, ", 0"), ""));
+      }};
+  for (const auto& make_condition : query_makers) {
+    SCOPED_TRACE(make_condition(1, 1));
+    RunWithItems([&](TestCluster& cluster) {
+      int next_attempt = 0;
+      const auto try_copy = [&](int id) {
+        Client client(cluster, "us-0", "db");
+        QueryInteger(client, {"BEGIN CONCURRENT", "SELECT value FROM items WHERE " +
+                                                      make_condition(id, ++next_attempt)});
+        SleepFor(500ms);
+        return client.ExecuteSql({kInsertItem, "COMMIT"}).has_value();
+      };
+      bool is_finished = false;
+      TaskGroup tasks;
+      tasks.SpawnTask([&] {
+        while (!is_finished)
+          EXPECT_OK(
+              cluster.ExecuteSql("us-0", {"UPDATE items SET value = value + 1 WHERE id = 1"}));
+      });
+      // The successes of an equally slow transaction with the same SQL must not hide the losses.
+      int attempt_count = 1;
+      while (try_copy(2) && !try_copy(1) && attempt_count < 10) ++attempt_count;
+      is_finished = true;
+      EXPECT_EQ(attempt_count, 4);
+    });
+  }
+}
+
+TEST(ConcurrentTransaction, ProtectionFromStarvationSparesOtherRows) {
+  RunWithItems([](TestCluster& cluster) {
+    for (int attempt = 0; attempt < 3; ++attempt) {
+      Client client(cluster, "us-0", "db");
+      ASSERT_OK(client.ExecuteSql({"BEGIN CONCURRENT", kReadFirst, kInsertItem}));
+      ASSERT_OK(cluster.ExecuteSql("us-0", {"UPDATE items SET value = value + 1"}));
+      SleepFor(600ms);
+      ASSERT_EQ(GetErrorCode(client, "COMMIT"), "SQLITE_BUSY_SNAPSHOT");
+    }
+    for (const std::string& sql : {kReadSecond, kReadFirst}) {
+      Client client(cluster, "us-0", "db");
+      ASSERT_OK(client.ExecuteSql({"BEGIN CONCURRENT", sql, kInsertItem}));
+      EXPECT_EQ(IsWriteLockHeld(cluster), sql == kReadFirst);
+    }
+  });
+}
+
+TEST(ConcurrentTransaction, RetryOnTheSameStreamTakesNoLock) {
+  RunWithItems([](TestCluster& cluster) {
+    Client client(cluster, "us-0", "db");
+    ASSERT_OK(client.ExecuteSql({"BEGIN CONCURRENT", kReadFirst, kInsertItem}));
+    ASSERT_OK(cluster.ExecuteSql("us-0", {"UPDATE items SET value = 1"}));
+    ASSERT_EQ(GetErrorCode(client, "COMMIT"), "SQLITE_BUSY_SNAPSHOT");
+    ASSERT_OK(client.ExecuteSql({"BEGIN CONCURRENT", kInsertItem}));
+    EXPECT_FALSE(IsWriteLockHeld(cluster));
+    EXPECT_EQ(QueryInteger(client, {"COMMIT", kCountItems}), 3);
+  });
+}
+
+TEST(ConcurrentTransaction, EndWithoutAWriteNeverConflicts) {
+  for (const char* setup : {"SELECT 1", "PRAGMA query_only = 1"}) {
+    RunWithItems([&](TestCluster& cluster) {
+      SetConcurrentMode(cluster);
+      Client client(cluster, "us-0", "db");
+      ASSERT_OK(client.ExecuteSql({setup}));
+      ASSERT_EQ(QueryInteger(client, {"BEGIN", kReadFirst}), 0);
+      ASSERT_OK(cluster.ExecuteSql("us-0", {"UPDATE items SET value = 1"}));
+      ASSERT_OK_AND_ASSIGN(const QueryResult result, client.ExecuteSql({"COMMIT", kReadFirst}));
+      EXPECT_EQ(result.GetInteger(), 1);
+      EXPECT_FALSE(result.response.is_in_transaction);
+    });
+  }
+}
+
+TEST(ConcurrentTransaction, CommitThatFailsDoesNotSkipTheValidation) {
+  RunWithItems([](TestCluster& cluster) {
+    Client client(cluster, "us-0", "db");
+    ASSERT_OK(client.ExecuteSql({"BEGIN CONCURRENT", kReadFirst}));
+    ASSERT_OK(cluster.ExecuteSql("us-0", {"UPDATE items SET value = 1"}));
+    ASSERT_OK(client.SendRequest({MakeProgram({"COMMIT; SELECT 1", "ROLLBACK TO a", "VACUUM"})}));
+    EXPECT_EQ(GetErrorCode(client, kReadFirst), "SQLITE_BUSY_SNAPSHOT");
+  });
+}
+
+TEST(ConcurrentTransaction, ChangedDescriptionIsNoConflict) {
+  RunWithItems([](TestCluster& cluster) {
+    Client client(cluster, "us-0", "db");
+    ASSERT_OK(client.ExecuteSql({"BEGIN CONCURRENT"}));
+    ASSERT_OK(client.SendRequest({{{{Step::Kind::kDescribe, "SELECT * FROM items"}}}}));
+    ASSERT_OK(cluster.ExecuteSql("us-0", {"ALTER TABLE items ADD other"}));
+    EXPECT_EQ(QueryInteger(client, {kCountItems}), 2);
+    EXPECT_OK(client.ExecuteSql({"COMMIT"}));
+  });
+}
+
+TEST(ConcurrentTransaction, FirstOfAPrimarySkipsTheRowidOfAnUnconfirmedInsert) {
+  RunWithItems([](TestCluster& cluster) {
+    TaskGroup tasks;
+    tasks.SpawnTask([&] { EXPECT_OK(cluster.ExecuteSql("us-0", {kInsertItem})); });
+    SleepFor(1ms);
+    Client client(cluster, "us-0", "db");
+    EXPECT_EQ(QueryInteger(client, {"BEGIN CONCURRENT", kInsertReturning}), 4);
+    EXPECT_OK(client.ExecuteSql({"COMMIT"}));
+  });
 }
 
 constexpr Duration kRoundTrip = 200ms;

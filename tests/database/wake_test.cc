@@ -85,6 +85,27 @@ TEST(CachedManifest, ReadWaitsForOneGetAndWriteForOnePut) {
   }
 }
 
+TEST(FirstTransaction, CommitWaitsForTheFastestOfThreeSlots) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    CreateSleepingDatabase(cluster);
+    size_t put_count = 0;
+    cluster.GetBucket("us").SetInterceptor(
+        [&](const InterceptedRequest& request, RequestBehavior& behavior) {
+          if (IsPut(request, "log/")) behavior.first_byte_delay = ++put_count == 3 ? 10ms : 100ms;
+        });
+    TestCluster::Client client(cluster, "us-0", "db");
+    ASSERT_OK(client.ExecuteSql({"BEGIN IMMEDIATE", kInsertItem}));
+    ASSERT_OK_AND_ASSIGN(const QueryResult result, client.ExecuteSql({"COMMIT"}));
+    EXPECT_LT(result.response.timing.commit_wait_time, 20ms);
+    ASSERT_OK(client.ExecuteSql({kInsertItem}));
+    EXPECT_EQ(put_count, 4);
+    cluster.GetBucket("us").SetInterceptor(nullptr);
+    cluster.KillNode("us-0");
+    cluster.StartNode("us-0");
+    EXPECT_EQ(CountItems(cluster), 2);
+  });
+}
+
 TEST(PendingClaim, LaterReadIsProvedByAnotherGet) {
   RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
     CreateSleepingDatabase(cluster);

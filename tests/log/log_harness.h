@@ -79,16 +79,21 @@ struct LogHarness {
         writer(CreateStream(*store, options, MakeDeadline()).value()),
         objects(*store, writer->GetId()) {}
 
-  LoggedDatabase& AddDatabase() { return AddDatabase(*writer, databases); }
+  LoggedDatabase& AddDatabase(bool hedges_first_record = false) {
+    return AddDatabase(*writer, databases, hedges_first_record);
+  }
 
-  static LoggedDatabase& AddDatabase(StreamWriter& writer, std::deque<LoggedDatabase>& databases) {
+  static LoggedDatabase& AddDatabase(StreamWriter& writer, std::deque<LoggedDatabase>& databases,
+                                     bool hedges_first_record = false) {
     LoggedDatabase& database = databases.emplace_back();
     database.id = {1, databases.size()};
     database.start_slot = writer.GetNextUnattemptedSlot();
-    database.appender = writer.CreateAppender([&database](Lsn lsn) {
-      EXPECT_GT(lsn, database.confirmed_lsn);
-      database.confirmed_lsn = lsn;
-    });
+    database.appender = writer.CreateAppender(
+        [&database](Lsn lsn) {
+          EXPECT_GT(lsn, database.confirmed_lsn);
+          database.confirmed_lsn = lsn;
+        },
+        hedges_first_record);
     return database;
   }
 

@@ -115,6 +115,44 @@ TEST(StreamWriterTest, A6ConfirmsAndRecoversARecordWhoseOwnSlotIsSealed) {
   });
 }
 
+TEST(StreamWriterTest, A6HedgedRecordIsConfirmedAndRecoveredFromAnyOfItsSlots) {
+  // The last position makes a slot without new records a summary slot.
+  for (const SlotNumber first_slot : {SlotNumber{1}, kSlotGroupSize - 3}) {
+    for (SlotNumber offset = 0; offset < 3; ++offset) {
+      RunLogTest(
+          [&](LogHarness& log) {
+            LoggedDatabase& other = log.AddDatabase();
+            other.AppendSlots(first_slot - 1);
+            ASSERT_OK(other.AppendRecord());
+            SleepFor(1ms);
+            LoggedDatabase& hedged = log.AddDatabase(/*hedges_first_record=*/true);
+            log.BlockRequests([&, key = log.GetKey(first_slot + offset)](const auto& request) {
+              return request.bytes && request.priority == StorePriority::kCommit &&
+                     request.key != key;
+            });
+            ASSERT_OK(hedged.AppendRecord());
+            SleepFor(1ms);
+            EXPECT_EQ(hedged.confirmed_lsn, 1);
+            hedged.AppendSlots(1);
+            EXPECT_EQ(log.writer->GetNextUnattemptedSlot(), first_slot + 4);
+            const auto stream = log.TakeOverStream();
+            EXPECT_EQ(hedged.RecoverLsn(*stream), 1);
+            EXPECT_EQ(other.RecoverLsn(*stream), first_slot);
+          },
+          {.window = 8});
+    }
+  }
+}
+
+TEST(StreamWriterTest, A6HedgesNoRecordOnceHalfTheWindowIsInUse) {
+  RunLogTest([](LogHarness& log) {
+    log.BlockWriterSlot(0);
+    log.AddDatabase().AppendSlots(2);
+    log.AddDatabase(/*hedges_first_record=*/true).AppendSlots(1);
+    EXPECT_EQ(log.writer->GetNextUnattemptedSlot(), 3);
+  });
+}
+
 TEST(StreamWriterTest, A6ReportsDamageToTheOnlyStoredCopyOfARecord) {
   RunLogTest([](LogHarness& log) {
     LoggedDatabase& delayed = log.AddDatabase();

@@ -10,6 +10,8 @@
 namespace wakedb {
 namespace {
 
+// Bounds the work that a claim's refusal can waste, and the time in which other nodes see no owner.
+constexpr Duration kMaxClaimDelay = 250ms;
 // Keeps compaction away from the first queries of a wake.
 constexpr Duration kCompactionDelay = 2s;
 // Bounds the age of the wake packs that a takeover finds.
@@ -45,17 +47,22 @@ Primary::Primary(const NodeContext& node, std::string name, const VersionedManif
       pipeline_(GetPages(), *stream_, node.options, GetMaxInlineBytes(node, manifest.manifest)),
       snapshots_(node, *this, manifest, *stream_, pipeline_, resumed),
       is_verified_(read_time.has_value()),
-      is_reading_manifest_(!read_time) {}
+      is_reading_manifest_(!read_time) {
+  if (GetTransactionMode() == TransactionMode::kConcurrent) StartTrackingRowids();
+}
 
 void Primary::ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tail,
-                             TimePoint latest_time, bool is_awaited) {
+                             WakeIntent intent) {
   static auto& inline_commit_count =
       RegisterCounter("wakedb_inline_commits_total", "Commits that a claim has stored.");
   const auto send_claim = [&]() -> Status {
     RETURN_IF_ERROR(inherited_tail);
+    const TimePoint latest_time =
+        intent == WakeIntent::kCommit ? wake_time_ + kMaxClaimDelay : TimePoint::min();
     ASSIGN_OR_RETURN(std::vector<LogRecord> inline_tail, pipeline_.StartClaim(latest_time));
     const size_t commit_count = inline_tail.size();
-    RETURN_IF_ERROR(snapshots_.ClaimEpoch(*inherited_tail, std::move(inline_tail), is_awaited));
+    RETURN_IF_ERROR(snapshots_.ClaimEpoch(*inherited_tail, std::move(inline_tail),
+                                          /*is_awaited=*/intent != WakeIntent::kRead));
     inline_commit_count.Increment(commit_count);
     return {};
   };
@@ -65,24 +72,26 @@ void Primary::ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tai
     AdvanceState(State::kClosed);
     return;
   }
-  Activate();
+  Activate(/*hedges_first_commit=*/intent == WakeIntent::kTransaction);
 }
 
-void Primary::ResumeOwnership(const RetainedClaims::ClaimRef& claim) {
-  retained_claims_.RemoveClaim(claim) ? Activate() : AdvanceState(State::kClosed);
+void Primary::ResumeOwnership(const RetainedClaims::ClaimRef& claim, WakeIntent intent) {
+  if (!retained_claims_.RemoveClaim(claim)) return AdvanceState(State::kClosed);
+  Activate(/*hedges_first_commit=*/intent != WakeIntent::kRead);
 }
 
-void Primary::Activate() {
+void Primary::Activate(bool hedges_first_commit) {
   const Lsn claimed_lsn = pipeline_.GetAppendedLsn();
   is_verified_ = true;
-  pipeline_.AcceptCommits(stream_->CreateAppender([weak_self = weak_from_this()](Lsn lsn) {
+  const auto handle_confirmation = [weak_self = weak_from_this()](Lsn lsn) {
     const std::shared_ptr<Primary> self = weak_self.lock();
     if (!self) return;
     if (!self->GetIsolation().IsIsolated()) return self->HandleConfirmation(lsn);
     // The log writer must not wait for a lock that a preempted low-priority thread holds.
     GetRuntime().SpawnFiber(SelectLowPriorityWorker(),
                             [self, lsn] { self->HandleConfirmation(lsn); });
-  }));
+  };
+  pipeline_.AcceptCommits(stream_->CreateAppender(handle_confirmation, hedges_first_commit));
   AdvanceState(pipeline_.CheckAcceptsCommits() ? State::kActive : State::kClosed);
   if (claimed_lsn > pipeline_.GetConfirmedLsn()) HandleConfirmation(claimed_lsn);
 }
@@ -432,6 +441,14 @@ std::shared_ptr<WriteTransaction> Primary::CreateTransaction(bool is_locked) {
   return std::make_shared<WriteTransaction>(
       std::shared_ptr<CommitPipeline>(shared_from_this(), &pipeline_), rowid_allocator_,
       GetPages().CreateWriteSet(), is_locked);
+}
+
+Lsn Primary::StartTrackingRowids() {
+  if (Lsn lsn = untracked_lsn_; lsn == UINT64_MAX) {
+    rowid_allocator_.StartTrackingAllTables();
+    untracked_lsn_.compare_exchange_strong(lsn, pipeline_.GetAppendedLsn());
+  }
+  return untracked_lsn_;
 }
 
 Status Primary::CommitWrite(WriteSet& write_set, ReadContext& context, Duration max_wait_time) {

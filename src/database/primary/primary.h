@@ -27,6 +27,13 @@ class PrimaryObserver {
   ~PrimaryObserver() = default;
 };
 
+// What the query that starts a wake needs from the claim.
+enum class WakeIntent : uint8_t {
+  kRead,         // Nothing (F2).
+  kTransaction,  // Its confirmation.
+  kCommit,       // Also that it waits for the query's commit, and stores it (C8).
+};
+
 // This node's ownership of one database, from a wake to the next sleep, within one epoch.
 // Thread-safe.
 class Primary final : public DatabaseCopy, public std::enable_shared_from_this<Primary> {
@@ -52,14 +59,11 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
           const RetainedClaim* resumed = nullptr);
 
   // Advances to kActive, or to kClosed if the claim is not confirmed. `inherited_tail` must hold
-  // the commits that follow the base of the pages. An error in it fails the claim. The claim is
-  // sent once something waits for it, or at `latest_time`, with the commits until then (C8). It is
-  // hedged at once if it `is_awaited`.
-  void ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tail, TimePoint latest_time,
-                      bool is_awaited);
+  // the commits that follow the base of the pages. An error in it fails the claim.
+  void ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tail, WakeIntent intent);
 
   // C9: advances to kActive, or to kClosed if another caller has removed `claim`. Never suspends.
-  void ResumeOwnership(const RetainedClaims::ClaimRef& claim);
+  void ResumeOwnership(const RetainedClaims::ClaimRef& claim, WakeIntent intent);
 
   // C7: reports the nonce of the live manifest that a GET sent at `read_time` has found, if any.
   // After a mismatch the primary closes, unless its claim has been sent with commits and decides.
@@ -143,6 +147,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   UnlockPolicy& GetUnlockPolicy() { return unlock_policy_; }
   CommitPipeline& GetPipeline() { return pipeline_; }
   RowidAllocator& GetRowidAllocator() { return rowid_allocator_; }
+  // Makes writers report the rowids of all tables. Returns the last commit that may not have.
+  Lsn StartTrackingRowids();
   StarvationDetector& GetStarvationDetector() { return starvation_detector_; }
 
   // Puts every commit appended before the call into the manifest's snapshot.
@@ -175,7 +181,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // Returns whether `nonce` is that of the first manifest or of the claim.
   bool FinishManifestRead(std::optional<UniqueId> nonce, TimePoint read_time);
   // Opens the pipeline to the log, once this node is the owner.
-  void Activate();
+  void Activate(bool hedges_first_commit);
   std::shared_ptr<WriteTransaction> CreateTransaction(bool is_locked);
   void HandleConfirmation(Lsn lsn);
   void NotifyObservers();
@@ -205,6 +211,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   SnapshotWriter snapshots_;
   UnlockPolicy unlock_policy_;
   RowidAllocator rowid_allocator_{pipeline_.GetConfirmedLsn()};
+  std::atomic<Lsn> untracked_lsn_ = UINT64_MAX;
   StarvationDetector starvation_detector_;
   std::atomic<bool> is_flushing_ = false;
   std::atomic<bool> is_compacting_ = false;

@@ -14,8 +14,6 @@ namespace {
 
 constexpr Duration kResolutionTimeout = 30s;
 constexpr Duration kRunningResolutionWait = 500ms;
-// Bounds the work that a claim's refusal can waste, and the time in which other nodes see no owner.
-constexpr Duration kMaxClaimDelay = 250ms;
 // For this long after a refused wake, further refusals are likely.
 constexpr Duration kOverloadDuration = 1s;
 // A storm keeps a few manifest reads in flight. Hundreds start together when clients move to this
@@ -308,7 +306,7 @@ Result<PrimaryLocation> PrimaryResolver::ResumeEpoch(const RetainedClaims::Claim
       std::move(stream), primaries_.GetRetainedClaims(), std::nullopt, claim.get());
   // In this order, so that C6 finds either the claim or the primary.
   primaries_.AddPrimary(primary);
-  primary->ResumeOwnership(claim);
+  primary->ResumeOwnership(claim, wake->intent);
   RETURN_IF_ERROR(primary->WaitForVerification(GetTime()));
   resumed_count.Increment();
   return PrimaryLocation{.local_primary = std::move(primary)};
@@ -374,11 +372,8 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
       std::make_shared<Primary>(node_, name, stored, std::move(recovered.pages), std::move(stream),
                                 primaries_.GetRetainedClaims(), read_time);
   primaries_.AddPrimary(primary);
-  const TimePoint claim_time =
-      wake->intent == WakeIntent::kCommit && !owner ? GetTime() + kMaxClaimDelay : TimePoint::min();
-  const bool is_awaited = wake->intent != WakeIntent::kRead && !owner;
   // A wake has no tail, so only a takeover copies the manifest.
-  SpawnFiber([this, primary, deadline, claim_time, is_awaited,
+  SpawnFiber([this, primary, deadline, intent = owner ? WakeIntent::kRead : wake->intent,
               lease_expiry_time = recovered.lease_expiry_time,
               previous = owner ? std::optional(manifest) : std::nullopt,
               tail_permit = std::move(recovered.tail_permit)]() mutable {
@@ -390,7 +385,7 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
     SleepUntil(start_time);  // T4
     // On such a store, the claim of an old manifest would replace a lost one (C7).
     if (!allows_unverified_claims_) std::ignore = primary->WaitForVerification(kNoDeadline);
-    primary->ClaimOwnership(inherited_tail, claim_time, is_awaited);
+    primary->ClaimOwnership(inherited_tail, intent);
     claim_seconds.Observe(ToSeconds(GetTime() - start_time));
   });
   return PrimaryLocation{.local_primary = std::move(primary)};

@@ -22,13 +22,6 @@ struct PrimaryLocation {
   bool is_hint = false;
 };
 
-// What the query that starts a wake needs from the claim.
-enum class WakeIntent : uint8_t {
-  kRead,         // Nothing (F2).
-  kTransaction,  // Its confirmation.
-  kCommit,       // Also that it waits for the query's commit, and stores it (C8).
-};
-
 using ManifestHandler = std::function<void(const std::string& name, const Manifest& manifest)>;
 
 // Finds a database's primary from its manifest, and wakes or takes it over. Thread-safe.

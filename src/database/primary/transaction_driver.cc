@@ -20,12 +20,13 @@ Status TransactionDriver::ExecuteProgram(ExecutionContext& context) {
   const Program& program = query_.request.program;
   if (query_.envelope.is_stateless_read) return scheduler_.ExecuteProgram(context, program);
   context.inputs = &inputs_;
+  RETURN_IF_ERROR(ReleaseFailedCommit(context));
   if (const std::string& log = query_.envelope.transaction_log;
       !log.empty() && !binding_.HasState()) {
-    StartConcurrentTransaction();
+    RETURN_IF_ERROR(StartConcurrentTransaction());
     RETURN_IF_ERROR(binding_.concurrent->RestoreLog(log));
   } else if (!binding_.HasState() && !query_.request.is_read_only) {
-    StartTransaction(ClassifyOpeningProgram(program));
+    RETURN_IF_ERROR(StartTransaction(ClassifyOpeningProgram(program)));
   } else if (binding_.shadow && OutlineProgram(program, /*skips_begin=*/false).IsPlain()) {
     is_recording_ = true;
     inputs_.EnableRecording();
@@ -39,24 +40,43 @@ Status TransactionDriver::ExecuteProgram(ExecutionContext& context) {
   return {};
 }
 
-void TransactionDriver::StartTransaction(BeginKind kind) {
-  if (kind == BeginKind::kNone) return;
-  has_opened_or_upgraded_ = true;
-  IsConcurrent(kind, primary_.GetTransactionMode()) ? StartConcurrentTransaction() : StartShadow();
+// After a failed COMMIT, the session keeps its connection only so that a ROLLBACK succeeds.
+Status TransactionDriver::ReleaseFailedCommit(const ExecutionContext& context) {
+  std::unique_ptr<Connection>& connection = binding_.connection;
+  if (!connection || connection->IsInTransaction() || query_.request.is_read_only ||
+      ClassifyOpeningProgram(query_.request.program) == BeginKind::kNone)
+    return {};
+  PortableState state = context.state;
+  RETURN_IF_ERROR(RollBackTransaction(
+      *connection, {context.host, context.read_context, state, context.results}));
+  if (!connection->IsBoundToSession())
+    primary_.GetConnections().ReleaseConnection(std::move(connection));
+  return {};
 }
 
-void TransactionDriver::StartConcurrentTransaction() {
+Status TransactionDriver::StartTransaction(BeginKind kind) {
+  if (kind == BeginKind::kNone) return {};
+  has_opened_or_upgraded_ = true;
+  if (IsConcurrent(kind, primary_.GetTransactionMode())) return StartConcurrentTransaction();
+  StartShadow();
+  return {};
+}
+
+Status TransactionDriver::StartConcurrentTransaction() {
+  // The snapshot must have the rowids that the allocator has not seen.
+  RETURN_IF_ERROR(
+      primary_.GetPipeline().WaitForConfirmation(primary_.StartTrackingRowids(), query_.deadline));
   RowidAllocator& allocator = primary_.GetRowidAllocator();
-  allocator.StartTrackingAllTables();
   binding_.concurrent = std::make_unique<ConcurrentTransaction>(
       primary_, host_.GetFormatLevel(),
       std::make_unique<RowidAllocator::Transaction>(
           allocator, primary_.GetPipeline().GetConfirmedLsn(), /*reserves=*/true),
       query_.envelope.session.portable);
+  return {};
 }
 
 void TransactionDriver::StartShadow() {
-  primary_.GetRowidAllocator().StartTrackingAllTables();
+  primary_.StartTrackingRowids();
   binding_.shadow = std::make_unique<ShadowTransaction>(primary_, query_.envelope.session.portable);
   is_recording_ = true;
   inputs_.EnableRecording();
@@ -89,7 +109,11 @@ Status TransactionDriver::ExecuteAfterUpgrade(ExecutionContext& context) {
   }
   // Its reservations last until the upgrade has used them.
   const std::unique_ptr<ConcurrentTransaction> concurrent = std::move(binding_.concurrent);
-  TransactionUpgrade upgrade(concurrent->GetLog(), concurrent->GetAge());
+  // A transaction without a write is serialized at its snapshot, so its end needs no validation.
+  const TransactionLog empty_log;
+  const bool needs_log =
+      concurrent->HasWritten() || !StartsWithTransactionEnd(query_.request.program);
+  TransactionUpgrade upgrade(needs_log ? concurrent->GetLog() : empty_log, concurrent->GetAge());
   Status status = scheduler_.ExecuteProgram(context, query_.request.program, &upgrade);
   upgrade.RecordOutcome(primary_.GetStarvationDetector());
   return status;

@@ -27,8 +27,9 @@ class TransactionDriver {
   std::optional<ReplicaTransactions> SelectReplicaTransactions() const;
 
  private:
-  void StartTransaction(BeginKind kind);
-  void StartConcurrentTransaction();
+  Status ReleaseFailedCommit(const ExecutionContext& context);
+  Status StartTransaction(BeginKind kind);
+  Status StartConcurrentTransaction();
   void StartShadow();
   Result<ConcurrentTransaction::Outcome> ExecuteConcurrently(ExecutionContext& context);
   Status ExecuteAfterUpgrade(ExecutionContext& context);

@@ -18,6 +18,7 @@ prometheus::Counter& RegisterUpgradeCounter(const std::string& outcome) {
 Status TransactionUpgrade::ReplayLog(Connection& connection, ExecutionContext& context,
                                      PrimaryTransactionHost& host) {
   equivalent_count_.reset();
+  if (log_.programs.empty()) return ExecuteControlStatement("BEGIN", connection, context);
   PortableState state = log_.initial_state;
   std::string results;
   const ExecutionContext replay_context{context.host, context.read_context, state, results};

@@ -8,7 +8,7 @@ namespace wakedb {
 // Turns a concurrent transaction into one that holds the write lock, before its next program (A8).
 class TransactionUpgrade {
  public:
-  // `log` must have a program, and outlive this object.
+  // `log` must outlive this object. If it has no program, a deferred transaction replaces it.
   TransactionUpgrade(const TransactionLog& log, Duration age) : log_(log), age_(age) {}
 
   // Repeats the log on the head. If a result differs, it leaves `connection` in an aborted

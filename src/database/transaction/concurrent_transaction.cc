@@ -66,6 +66,8 @@ Result<ConcurrentTransaction::Outcome> ConcurrentTransaction::TryExecuteQuery(
   // After the failed COMMIT of an aborted transaction, the session needs a connection of its own.
   if (!connection.IsInTransaction())
     return connection.IsBoundToSession() && !has_streamed ? kNeedsUpgrade : kEnded;
+  // As in SQLite, a description does not belong to the transaction's snapshot.
+  if (RunsNoStatement(program)) return kOpen;
   if (!recorder_.HasCapacity(program, inputs.GetRecording())) {
     if (!has_streamed) return kNeedsUpgrade;
     return MakeError(ErrorCode::kLimitExceeded,

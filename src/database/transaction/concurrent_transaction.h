@@ -54,6 +54,8 @@ class ConcurrentTransaction {
   // Of the snapshot that the latest program ran on.
   Lsn GetLsn() const { return execution_->GetLsn(); }
   const TransactionLog& GetLog() const { return recorder_.GetLog(); }
+  // Whether its log has a statement that may write.
+  bool HasWritten() const { return has_written_; }
   Duration GetAge() const { return GetTime() - start_time_; }
   size_t GetMemoryBytes() const { return execution_->GetConnection()->GetMemoryBytes(); }
 

@@ -88,12 +88,12 @@ Result<bool> ReplayProgram(const Program& program, const RecordedProgram& record
   return checksum.GetValue() == recorded.result_checksum;
 }
 
-Status RollBackTransaction(Connection& connection, const ExecutionContext& context) {
-  static const Program rollback{.steps = {{.sql = "ROLLBACK"}}};
+Status ExecuteControlStatement(std::string sql, Connection& connection,
+                               const ExecutionContext& context) {
   std::string results;
-  ExecutionContext rollback_context{context.host, context.read_context, context.state, results,
-                                    nullptr,      context.is_read_only};
-  return connection.ExecuteProgram(rollback, rollback_context);
+  ExecutionContext control_context{context.host, context.read_context, context.state, results,
+                                   nullptr,      context.is_read_only};
+  return connection.ExecuteProgram({.steps = {{.sql = std::move(sql)}}}, control_context);
 }
 
 }  // namespace wakedb

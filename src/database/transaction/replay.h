@@ -17,7 +17,12 @@ Result<bool> ReplayProgram(const Program& program, const RecordedProgram& record
                            Connection& connection, const ExecutionContext& context,
                            RowidPolicy choose_rowid);
 
-// Ends the transaction of `connection`, if it has one. `context` has its session's state.
-Status RollBackTransaction(Connection& connection, const ExecutionContext& context);
+// Discards the result of `sql`. `context` has the session's state.
+Status ExecuteControlStatement(std::string sql, Connection& connection,
+                               const ExecutionContext& context);
+// Ends the transaction of `connection`, if it has one.
+inline Status RollBackTransaction(Connection& connection, const ExecutionContext& context) {
+  return ExecuteControlStatement("ROLLBACK", connection, context);
+}
 
 }  // namespace wakedb

@@ -1,8 +1,11 @@
 #include "database/transaction/starvation_detector.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <bit>
 
 #include "base/checksum.h"
+#include "sql/tokenizer.h"
 
 namespace wakedb {
 namespace {
@@ -13,12 +16,42 @@ constexpr Duration kMinLossDuration = 1s;
 constexpr Duration kMinLockDuration = 2s;
 constexpr Duration kMaxLockDuration = 30s;
 constexpr Duration kEntryLifetime = 1min;
-constexpr size_t kMaxEntryCount = 1024;
+constexpr size_t kMaxEntryCount = 2048;
+constexpr size_t kMaxValueKeyCount = 6;
 
-std::array<uint64_t, 2> ComputeKeys(const Program& program) {
-  uint64_t text_key = 0;
-  for (const Step& step : program.steps) text_key = ComputeChecksum(step.sql, text_key);
-  return {text_key, ComputeChecksum(SerializeValue(program))};
+using ProgramKeys = absl::InlinedVector<uint64_t, kMaxValueKeyCount + 2>;
+
+bool IsLiteral(Token token) { return absl::ascii_isdigit(token.text[0]) || token.text[0] == '\''; }
+
+// Parameters, signs and separators. Their number depends on the values, as in an IN list.
+bool IsValueSyntax(Token token) { return std::string_view("?$@:#,().+-").contains(token.text[0]); }
+
+// A program's *shape* is its text without comments and values. The keys cover the shape with all
+// values, with each of the first ones, and with none, in this order. So another attempt has a key
+// of the last one whichever values change, and transactions on other rows rarely have all its keys.
+ProgramKeys ComputeKeys(const Program& program) {
+  uint64_t shape_checksum = 0;
+  ProgramKeys keys(1);
+  const auto add_value = [&](std::string_view bytes) {
+    keys.front() = ComputeChecksum(bytes, keys.front());
+    if (keys.size() <= kMaxValueKeyCount) keys.push_back(ComputeChecksum(bytes, keys.size()));
+  };
+  for (const Step& step : program.steps) {
+    Tokenizer tokenizer(step.sql);
+    for (Token token; !(token = tokenizer.ReadToken()).text.empty();) {
+      if (IsLiteral(token)) {
+        add_value(token.text);
+      } else if (!IsValueSyntax(token)) {
+        shape_checksum = ComputeChecksum(token.text, shape_checksum);
+      }
+    }
+    for (const Value& value : step.positional_arguments) add_value(SerializeValue(value));
+    for (const auto& [name, value] : step.named_arguments) add_value(SerializeValue(value));
+  }
+  // Without a value, the first key is that of the shape.
+  if (keys.size() > 1) keys.push_back(0);
+  for (uint64_t& key : keys) key ^= shape_checksum;
+  return keys;
 }
 
 }  // namespace
@@ -30,7 +63,7 @@ size_t StarvationDetector::ClassifyAge(Duration age) {
 }
 
 void StarvationDetector::RecordConflict(const Program& program, Duration age) {
-  const std::array keys = ComputeKeys(program);
+  const ProgramKeys keys = ComputeKeys(program);
   const TimePoint now = GetTime();
   const std::lock_guard lock(mutex_);
   last_conflict_time_ = now;
@@ -43,6 +76,7 @@ void StarvationDetector::RecordConflict(const Program& program, Duration age) {
     absl::erase_if(entries_,
                    [&](const auto& item) { return item.second.last_conflict_time <= *median; });
   }
+  bool is_protected = false;
   for (const uint64_t key : keys) {
     Entry& entry = entries_[key];
     if (now - kEntryLifetime > entry.last_conflict_time) entry = {};
@@ -50,16 +84,18 @@ void StarvationDetector::RecordConflict(const Program& program, Duration age) {
     Losses& losses = entry.losses[ClassifyAge(age)];
     if (losses.count++ == 0) losses.first_time = now;
     if (losses.count < kMinLossCount || now - losses.first_time < kMinLossDuration) continue;
+    losses = {};
+    // A later key would make transactions on other rows take the lock too.
+    if (std::exchange(is_protected, true)) continue;
     entry.lock_time = now + std::clamp(2 * age, kMinLockDuration, kMaxLockDuration);
     max_lock_time_ = std::max(max_lock_time_.load(), entry.lock_time);
-    losses = {};
   }
 }
 
 void StarvationDetector::RecordUpgrade(const TransactionLog& log, Duration age) {
   if (GetTime() - kEntryLifetime > last_conflict_time_.load()) return;
   for (const RecordedProgram& recorded : log.programs) {
-    const std::array keys = ComputeKeys(recorded.program);
+    const ProgramKeys keys = ComputeKeys(recorded.program);
     const std::lock_guard lock(mutex_);
     for (const uint64_t key : keys) {
       if (const auto entry = entries_.find(key); entry != entries_.end())
@@ -70,7 +106,7 @@ void StarvationDetector::RecordUpgrade(const TransactionLog& log, Duration age) 
 
 bool StarvationDetector::NeedsWriteLock(const Program& program) {
   if (!HasStarvingProgram()) return false;
-  const std::array keys = ComputeKeys(program);
+  const ProgramKeys keys = ComputeKeys(program);
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(keys, [&](uint64_t key) {
     const auto entry = entries_.find(key);

@@ -13,7 +13,7 @@ namespace wakedb {
 
 // Finds the programs whose concurrent transactions keep losing to other writers, so that the next
 // ones take the write lock before such a program. A driver repeats a transaction on a new stream,
-// so only its text, its arguments and its duration identify it. Thread-safe; never suspends.
+// so only its text, its arguments and its duration identify it. Thread-safe.
 class StarvationDetector {
  public:
   // `program` had other results in the upgrade of a transaction that was open for `age`.
@@ -42,7 +42,7 @@ class StarvationDetector {
   std::atomic<TimePoint> max_lock_time_ = TimePoint::min();
   std::atomic<TimePoint> last_conflict_time_ = TimePoint::min();
   std::mutex mutex_;
-  // Each program has one key with its arguments and one without.
+  // Each program has several keys.
   absl::flat_hash_map<uint64_t, Entry> entries_;
 };
 

@@ -65,6 +65,21 @@ Program MakeBeginImmediate(Program program) {
   return program;
 }
 
+bool StartsWithTransactionEnd(const Program& program) {
+  if (program.steps.empty()) return false;
+  const Step& step = program.steps.front();
+  // SQLite refuses a kExecute step with a second statement, and any step with a NUL.
+  return RunsSql(step) && step.condition.empty() && step.positional_arguments.empty() &&
+         step.named_arguments.empty() && !step.sql.contains('\0') &&
+         ClassifyStatement(step.sql) == kEndTransaction &&
+         (step.kind == Step::Kind::kSequence ||
+          ClassifyStatement(SkipStatement(step.sql)) == kEmpty);
+}
+
+bool RunsNoStatement(const Program& program) {
+  return std::ranges::none_of(program.steps, RunsSql);
+}
+
 ProgramOutline OutlineProgram(const Program& program, bool skips_begin) {
   ProgramOutline outline;
   for (TextSlicer slicer; const Step& step : program.steps) {

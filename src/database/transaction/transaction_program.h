@@ -23,6 +23,12 @@ inline bool IsConcurrent(BeginKind kind, TransactionMode mode) {
 // Returns such a program with BEGIN IMMEDIATE instead.
 Program MakeBeginImmediate(Program program);
 
+// Whether the first statement of `program` is a COMMIT or ROLLBACK that is certain to end an open
+// transaction without a write.
+bool StartsWithTransactionEnd(const Program& program);
+// Whether `program` only describes statements or reads the autocommit flag.
+bool RunsNoStatement(const Program& program);
+
 struct ProgramOutline {
   // False if it has other statements than plain ones followed by COMMIT or ROLLBACK.
   bool is_regular = true;

@@ -218,7 +218,13 @@ Status HranaHttpEndpoint::StartStream(Request& request, HttpExchange& exchange) 
                                                            request.database_name));
     checkpoint.ApplyEvent(StreamEvent::kBatonLoss);
   }
-  if (request.pipeline.EndsWithClose()) {
+  // The client may have lost the baton of a transaction that its URL does not show, and libsql
+  // closes its stream even with a COMMIT that fails. An error of the ROLLBACK would hide the cause.
+  const bool is_single_request = request.pipeline.EndsWithClose();
+  if ((!is_single_request || request.keeps_baton) && !checkpoint.state.IsInTransaction() &&
+      StartsWithRollback(request.pipeline.program))
+    checkpoint.state.phase = TransactionPhase::kEndedInDoubt;
+  if (is_single_request) {
     // The stream ends with its first request, so it needs neither the shared table nor a baton.
     HttpStream stream;
     OpenSession(request, stream);
@@ -227,10 +233,6 @@ Status HranaHttpEndpoint::StartStream(Request& request, HttpExchange& exchange) 
     return status ? responder.FinishResponse({})
                   : DetachStream(request, std::move(status).error(), exchange);
   }
-  // The client may have lost the baton of a transaction that its URL does not show. An error of its
-  // ROLLBACK would replace the one that caused that.
-  if (!checkpoint.state.IsInTransaction() && StartsWithRollback(request.pipeline.program))
-    checkpoint.state.phase = TransactionPhase::kEndedInDoubt;
   const Result<HttpStream*> stream = streams_.OpenStream(request.database_name);
   return stream ? ServeOnStream(request, **stream, exchange)
                 : DetachStream(request, stream.error(), exchange);
