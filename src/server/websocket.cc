@@ -193,6 +193,7 @@ Result<std::string> WebSocket::ReceiveMessage(TimePoint deadline) {
 // here.
 void WebSocket::SendMessage(std::string text) {
   if (!IsOpen()) return;
+  if (output_.empty()) expects_more_output_ = !received_messages_.empty();
   AppendOutput(EncodeTextFrameHeader(text.size()));
   if (text.size() <= kMaxCopiedBytes) return AppendOutput(text);
   output_bytes_ += text.size();
@@ -329,6 +330,8 @@ void WebSocket::WriteFrames() {
     writing_bytes_ = 0;
     output_available_.WaitUntil([&] { return !output_.empty() || is_destroying_; });
     if (output_.empty()) return;
+    // A driver sends open_stream with its statement, and a write costs as much as a lookup.
+    if (std::exchange(expects_more_output_, false)) YieldFiber();
     const std::vector<std::string> buffers = std::exchange(output_, {});
     writing_bytes_ = std::exchange(output_bytes_, 0);
     capacity_available_.NotifyAll();

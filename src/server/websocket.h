@@ -113,6 +113,8 @@ class WebSocket {
   // Encoded frames. Small ones are appended to the last buffer, and a large payload has its own.
   std::vector<std::string> output_;
   size_t output_bytes_ = 0;
+  // Whether other received messages were unhandled when the first one of `output_` was queued.
+  bool expects_more_output_ = false;
   // Of the buffers that the writer has taken from `output_`.
   size_t writing_bytes_ = 0;
   bool is_disconnected_ = false;
