@@ -12,10 +12,22 @@ namespace {
 size_t EstimateStringBytes(std::string_view text) {
   size_t size_bytes = text.size();
   size_t non_ascii_count = 0;
-  for (const unsigned char byte : text) {
-    size_bytes += (byte < 0x20 ? 5 : 0) + (byte == '"' || byte == '\\' ? 1 : 0);
-    non_ascii_count += byte >> 7;
-  }
+  const auto count_bytes = [&](auto bytes) {
+    uint8_t escape_bytes = 0;
+    uint8_t high_bit_count = 0;
+    for (const unsigned char byte : bytes) {
+      escape_bytes += (byte < 0x20 ? 5 : 0) + (byte == '"' ? 1 : 0) + (byte == '\\' ? 1 : 0);
+      high_bit_count += byte >> 7;
+    }
+    size_bytes += escape_bytes;
+    non_ascii_count += high_bit_count;
+  };
+  // The compiler vectorizes a loop of constant length, whose sums fit a byte.
+  constexpr size_t kChunkBytes = 32;
+  std::span<const char> remaining = text;
+  for (; remaining.size() >= kChunkBytes; remaining = remaining.subspan(kChunkBytes))
+    count_bytes(remaining.first<kChunkBytes>());
+  count_bytes(remaining);
   // U+FFFD has 3 bytes.
   const bool is_valid = non_ascii_count == 0 || simdjson::validate_utf8(text);
   return is_valid ? size_bytes : size_bytes + 2 * non_ascii_count;

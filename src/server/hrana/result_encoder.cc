@@ -13,6 +13,10 @@ namespace {
 
 // A larger copy costs a page fault for each 4 KiB (journal/hrana-pipeline.md).
 constexpr size_t kMaxCopiedStepBytes = 256 * kKiB;
+// Bytes of JSON per byte of events. A NULL takes the most.
+constexpr size_t kTypicalJsonExpansion = 4;
+constexpr size_t kMaxJsonExpansion = 16;
+constexpr size_t kMaxSmallResultBytes = kExemptResponseBytes / 2 / kMaxJsonExpansion;
 
 template <typename Range, typename AppendElement>
 void AppendArray(auto& output, const Range& elements, AppendElement append_element) {
@@ -135,7 +139,11 @@ Status ResponseEncoder::EncodeEvents(std::string_view events, size_t step_count)
 Status ResponseEncoder::EncodeResults(std::string events, const Program& program) {
   // For the baton, the token, and the responses of requests without results.
   const size_t envelope_bytes = 2 * kKiB + 64 * program.steps.size();
-  const size_t json_bytes = EstimateJsonBytes(events) + envelope_bytes;
+  // The JSON of small results needs no reservation, so its size only selects a capacity.
+  const bool is_small = events.size() <= kMaxSmallResultBytes;
+  const size_t json_bytes =
+      (is_small ? kTypicalJsonExpansion * events.size() : EstimateJsonBytes(events)) +
+      envelope_bytes;
   // BuildMessage() copies all steps but one.
   const size_t copy_count = program.steps.size() > 1 ? 2 : 1;
   RETURN_IF_ERROR(ReserveResponseMemory(reservation_, copy_count * json_bytes, program));
