@@ -105,7 +105,8 @@ Status DiskSetup::WaitForForks(size_t source_count, size_t fork_count) const {
       source_count * nodes_.size() + fork_count * std::min(kCopyCount, nodes_.size());
   spdlog::info("waiting_for_disks file_count={}", file_count);
   return WaitForMetric("wakedb_disk_cache_databases", [&](std::span<const double> counts) {
-    return std::reduce(counts.begin(), counts.end()) >= file_count;
+    // A node may drop the notice of a pin, and such a fork then starts without its files.
+    return std::reduce(counts.begin(), counts.end()) >= file_count - file_count / 200;
   });
 }
 
