@@ -20,6 +20,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [A node that writes heartbeats but cannot serve](resignation.md)
 - [Requests during the outage of one bucket](unreachable-bucket.md)
 - [Failover of a region whose bucket lives](region-failover.md)
+- [Continuous backups](backup.md)
 - [Takeover: scanning, sealing and detecting lost segments](takeover.md)
 - [A takeover at the cost of a wake](takeover-cost.md)
 - [Rolling restart under load](rolling-restart.md)

@@ -90,6 +90,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A purge or job on {{ $labels.instance }} keeps failing. See wakedb job list."
+      - alert: WakedbBackupLagging
+        expr: wakedb_backup_lag_seconds > 10
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A backup of {{ $labels.instance }} is behind. Its log has backup_deferred."
       - alert: WakedbCollectionStalled
         expr: rate(wakedb_collection_failures_total[30m]) > 0
         for: 1h

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <functional>
+#include <optional>
 #include <span>
 
 #include "base/result.h"
@@ -12,6 +13,13 @@ namespace wakedb {
 // "wakedb: MESSAGE", and the exit code is 75 (EX_TEMPFAIL) if it is retryable and otherwise 1.
 // `action` outlives the caller, so it holds the command's options in a shared_ptr.
 void SetCommandAction(CLI::App& command, std::function<Status()> action);
+
+// CLI11's own binding would turn an empty value into an absent one.
+inline CLI::Option* AddOptionalText(CLI::App& command, const char* flag,
+                                    std::optional<std::string>& value, const char* description) {
+  return command.add_option_function<std::string>(
+      flag, [&value](const std::string& text) { value = text; }, description);
+}
 
 // Each is defined in <name>_command.cc and called from main.cc.
 // Controls of the executable's allocator.
@@ -32,6 +40,7 @@ void AddDevCommand(CLI::App& app);
 void AddStoreCommand(CLI::App& app);
 void AddDbCommand(CLI::App& app);
 void AddTopCommand(CLI::App& db);
+void AddBackupCommand(CLI::App& app);
 void AddJobCommand(CLI::App& app);
 void AddShellCommand(CLI::App& app);
 

@@ -284,6 +284,9 @@ std::string FormatStatus(const Json& status) {
   }
   for (const Json usage = status.value("usage", Json()); const auto& [name, value] : usage.items())
     rows.push_back({FormatLabel(name), FormatField(name, value)});
+  for (const Json backup = status.value("backup_status", Json());
+       const auto& [name, value] : backup.items())
+    rows.push_back({"backup_" + name, FormatField(name, value)});
   std::string text = FormatTable(std::move(rows));
   if (const Json& replicas = status.at("replicas"); !replicas.empty()) {
     text +=
@@ -352,13 +355,6 @@ ResultFormatter MakeDeletionFormatter(const char* verb) {
     }
     return text;
   };
-}
-
-// CLI11's own binding would turn an empty value into an absent one.
-CLI::Option* AddOptionalText(CLI::App& command, const char* flag, std::optional<std::string>& value,
-                             const char* description) {
-  return command.add_option_function<std::string>(
-      flag, [&value](const std::string& text) { value = text; }, description);
 }
 
 void AddNameArgument(CLI::App& command, const char* argument, std::string& name,

@@ -34,6 +34,8 @@ void AddDevCommand(CLI::App& app) {
       .add_option("--node-binary", options->node_executable,
                   "Another build's wakedb to run the nodes")
       ->check(CLI::ExistingFile);
+  command.add_flag("--backup", options->has_backups,
+                   "Back up all databases to the store's bucket wakedb-backup");
   command.add_option("--node-cpus", options->node_cpus, "FIRST-LAST: CPUs that the nodes share");
   command.add_option("--store-cpus", options->store_cpus, "FIRST-LAST: CPUs of the store");
   command.add_option("serve-flags", options->serve_arguments, "After '--': flags for every node")

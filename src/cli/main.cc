@@ -33,6 +33,7 @@ int main(int argc, char** argv) {
   wakedb::AddServeCommand(app, InitializeAllocator());
   wakedb::AddDbCommand(app);
   wakedb::AddTopCommand(*app.get_subcommand("db"));
+  wakedb::AddBackupCommand(app);
   wakedb::AddJobCommand(app);
   wakedb::AddShellCommand(app);
   wakedb::AddStoreCommand(app);

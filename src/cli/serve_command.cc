@@ -68,7 +68,7 @@ Status ServeUntilSignal(const ServeConfig& config, const BucketConfig& buckets) 
                                            GetTime() + options.start_timeout));
   }
   for (const auto& tls : config.tls_contexts) SpawnFiber([tls] { tls->ReloadPeriodically(); });
-  ASSIGN_OR_RETURN(RegionalStores stores, OpenCheckedStores(config, buckets, storage.cache_store));
+  ASSIGN_OR_RETURN(RegionalStores stores, OpenCheckedStores(config, buckets, options.database));
   ASSIGN_OR_RETURN(const std::shared_ptr<Node> node, StartNode(options, std::move(stores)));
   WaitForTerminationSignal();
   node->DrainNode();

@@ -281,6 +281,11 @@ Result<BucketConfig> ResolveBuckets(const ServeConfig& config,
     ASSIGN_OR_RETURN(buckets.cache_bucket,
                      resolve_bucket(config.cache_store_url, /*is_cache=*/true));
   }
+  if (!config.backup_store_url.empty()) {
+    ASSIGN_OR_RETURN(buckets.backup_bucket, resolve_bucket(config.backup_store_url));
+  }
+  if (const std::string& region = config.node.database.backup.region; !region.empty())
+    RETURN_IF_ERROR(ValidateName("backup_region", region));
   return buckets;
 }
 

@@ -37,6 +37,7 @@ struct ServeConfig {
   // Off so that no node contacts a metadata address, or gets its machine's rights, unasked.
   bool uses_instance_role = false;
   std::string cache_store_url;
+  std::string backup_store_url;
   // "REGION=VALUE" entries.
   std::vector<std::string> region_store_urls;
   std::vector<std::string> simulated_round_trips_ms;
@@ -53,6 +54,7 @@ struct BucketConfig {
   S3StoreOptions default_bucket;
   std::map<std::string, S3StoreOptions> buckets_by_region;
   std::optional<S3StoreOptions> cache_bucket;
+  std::optional<S3StoreOptions> backup_bucket;
   // If set, the buckets share `renewable_credentials`, which it has yet to fill.
   std::optional<CredentialSource> credential_source;
 };

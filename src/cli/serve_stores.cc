@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "cluster/heartbeat_reader.h"
 #include "runtime/sync.h"
 #include "store/conditional_write_check.h"
@@ -59,6 +61,31 @@ Result<RegionalStores> OpenStores(const ServeConfig& config, const BucketConfig&
   return stores;
 }
 
+Result<std::shared_ptr<ObjectStore>> OpenBackupStore(
+    const ServeConfig& config, const BucketConfig& buckets,
+    const std::shared_ptr<ConnectionBudget>& connection_budget) {
+  const S3StoreOptions& bucket = *buckets.backup_bucket;
+  ASSIGN_OR_RETURN(const std::string location, GetBucketLocation(bucket));
+  const auto is_same = [&](const S3StoreOptions& other) {
+    return GetBucketLocation(other).value_or("") == location;
+  };
+  // Each would collect the other's layers.
+  if (is_same(buckets.default_bucket) ||
+      std::ranges::any_of(buckets.buckets_by_region | std::views::values, is_same) ||
+      (buckets.cache_bucket && is_same(*buckets.cache_bucket))) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "backup_store must differ from store, region_store and cache_store");
+  }
+  ASSIGN_OR_RETURN(std::shared_ptr<ObjectStore> store, CreateS3Store(bucket, connection_budget));
+  const auto& round_trips = config.node.peers.simulated_round_trips;
+  if (const auto entry = round_trips.find(config.node.database.backup.region);
+      entry != round_trips.end())
+    store = CreateDelayedStore(store, entry->second);
+  StoreSchedulerOptions options = config.scheduler;
+  options.bucket_name = bucket.bucket;
+  return CreateScheduledStore(store, options);
+}
+
 // A node serves its own region's databases without the other buckets, so only one that answers
 // wrongly prevents the start. The registry repeats its part when the bucket is needed.
 Status IgnoreCatalogOutage(Status status) {
@@ -101,11 +128,14 @@ Status CheckTable(const RegionalStores& stores, TimePoint deadline) {
 }  // namespace
 
 Result<RegionalStores> OpenCheckedStores(const ServeConfig& config, const BucketConfig& buckets,
-                                         std::shared_ptr<ObjectStore>& cache_store) {
+                                         DatabaseOptions& options) {
   const auto connection_budget = std::make_shared<ConnectionBudget>(config.store_max_connections);
   if (buckets.cache_bucket) {
     ASSIGN_OR_RETURN(auto backend, CreateS3Store(*buckets.cache_bucket, connection_budget));
-    cache_store = CreateScheduledStore(std::move(backend), config.scheduler);
+    options.storage.cache_store = CreateScheduledStore(std::move(backend), config.scheduler);
+  }
+  if (buckets.backup_bucket) {
+    ASSIGN_OR_RETURN(options.backup.store, OpenBackupStore(config, buckets, connection_budget));
   }
   ASSIGN_OR_RETURN(RegionalStores stores, OpenStores(config, buckets, connection_budget));
   stores.registry = std::make_shared<RegionRegistry>(stores, config.node.region);

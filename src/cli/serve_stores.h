@@ -6,8 +6,9 @@ namespace wakedb {
 
 // Opens a node's buckets. Fails if one cannot fence writers, or if `buckets` contradicts the
 // mapping of regions to buckets that the cluster has recorded.
-// Also sets `cache_store` if one is configured, without a check: a node serves without that bucket.
+// Also opens `cache_store` and `backup_store` in `options`, without a request: a node serves
+// without those buckets.
 Result<RegionalStores> OpenCheckedStores(const ServeConfig& config, const BucketConfig& buckets,
-                                         std::shared_ptr<ObjectStore>& cache_store);
+                                         DatabaseOptions& options);
 
 }  // namespace wakedb

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "database/administration/cluster_administration.h"
+#include "database/backup/manifest_scan.h"
 #include "database/balancing/load_balancer.h"
 #include "database/clock_monitor.h"
 #include "database/collection/collector.h"
@@ -20,6 +21,7 @@
 namespace wakedb {
 namespace {
 
+constexpr Duration kBackupDrainTimeout = 5s;
 constexpr Duration kCacheFlushTimeout = 2s;
 constexpr Duration kEvictionInterval = 1s;
 constexpr Duration kMaintenanceInterval = 250ms;
@@ -30,12 +32,18 @@ class NodeDatabaseService final : public DatabaseService {
   NodeDatabaseService(const RegionalStores& stores, PeerNetwork& peers, Membership& membership,
                       const DatabaseOptions& options)
       : storage_(CreateStorageEngine(options.storage)),
-        node_{stores, peers, membership, *storage_, options} {}
+        home_stores_(stores),
+        stores_(AddRestoreFallback(stores, options.backup.store)),
+        node_{stores_, peers, membership, *storage_, options} {}
 
   Status StartService(TimePoint deadline) {
     RETURN_IF_ERROR(node_.clock.SynchronizeWithStore({deadline}));
     RETURN_IF_ERROR(streams_.OpenStream(deadline));
     caches_.StartService();
+    if (node_.options.backup.store) {
+      backups_.StartFibers();
+      StartManifestScan(node_, control_, backups_);
+    }
     SpawnFiberOnAnyWorker([this] { RunClockMonitor(node_, primaries_); });
     const auto request_relocation =
         std::bind_front(&RelocationService::ResumeRelocation, &relocations_);
@@ -148,6 +156,7 @@ class NodeDatabaseService final : public DatabaseService {
     resolver_.WaitForResolutions(deadline);
     primaries_.DrainPrimaries(deadline);
     streams_.CloseStream(deadline);
+    backups_.DrainBackups(std::min(deadline, GetTime() + kBackupDrainTimeout));
     if (DiskCache* const disk = storage_->GetDiskCache())
       disk->FlushCache(std::min(deadline, GetTime() + kCacheFlushTimeout));
   }
@@ -180,6 +189,8 @@ class NodeDatabaseService final : public DatabaseService {
   }
 
   const std::unique_ptr<StorageEngine> storage_;
+  const RegionalStores& home_stores_;
+  const RegionalStores stores_;
   const NodeContext node_;
   Catalog catalog_{node_};
   CacheService caches_{node_, catalog_};
@@ -189,6 +200,7 @@ class NodeDatabaseService final : public DatabaseService {
   WakeAssignments wake_assignments_{node_};
   PrimaryManager primaries_{node_, streams_};
   PrimaryResolver resolver_{node_, catalog_, streams_, takeovers_, wake_assignments_, primaries_};
+  BackupService backups_{node_, home_stores_, catalog_, primaries_};
   RegionFailover failover_{node_, primaries_};
   ReplicaManager replicas_{node_, catalog_};
   PrimaryExecutor primary_executor_{node_};
@@ -209,7 +221,7 @@ class NodeDatabaseService final : public DatabaseService {
   UsageSampler usage_sampler_{node_, primaries_, replicas_};
   const std::unique_ptr<Administration> administration_ =
       CreateClusterAdministration({node_, catalog_, control_, relocations_, usage_sampler_,
-                                   restores_, purges_, fleet_jobs_, caches_, listings_});
+                                   restores_, purges_, fleet_jobs_, caches_, listings_, backups_});
 };
 
 }  // namespace

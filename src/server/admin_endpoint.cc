@@ -160,8 +160,13 @@ Status InspectDatabase(const AdminRequest& request) {
 Status CreateDatabase(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
   ASSIGN_OR_RETURN(const CreateDatabaseRequest parsed, ParseCreateBody(body));
-  const auto& [settings, source] = parsed;
+  const auto& [settings, source, backup] = parsed;
   if (source) RETURN_IF_ERROR(request.CheckName(source->database_name));
+  if (backup) {
+    RETURN_IF_ERROR(request.CheckName(backup->database_name));
+    return request.SendDatabaseStatus(
+        201, request.BindClient()->RestoreBackup(request.database_name, *backup, settings));
+  }
   return request.SendDatabaseStatus(
       201, source ? request.administration.ForkDatabase(request.database_name, *source, settings)
                   : request.administration.CreateDatabase(request.database_name, settings));
@@ -243,6 +248,32 @@ Status PurgeDeletedDatabases(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const auto jobs,
                    request.BindClient()->PurgeDeletedDatabases(request.database_name, database_id));
   SendJsonResponse(request.exchange, 200, FormatPurgeReport(jobs));
+  return {};
+}
+
+Status ListBackups(const AdminRequest& request) {
+  ASSIGN_OR_RETURN(const auto limit, request.FindIntegerParameter("limit", kMaxListLimit));
+  const std::string name = request.FindParameter("name").value_or("");
+  if (!name.empty()) RETURN_IF_ERROR(request.CheckName(name));
+  const std::string cursor =
+      std::max(request.FindParameter("cursor").value_or(""), request.name_prefix);
+  ASSIGN_OR_RETURN(BackupListing listing, request.administration.ListBackups(
+                                              name, cursor, limit.value_or(kDefaultListLimit)));
+  std::erase_if(listing.backups,
+                [&](const auto& backup) { return !request.CheckName(backup.name); });
+  if (listing.next_cursor && !request.CheckName(*listing.next_cursor)) listing.next_cursor.reset();
+  SendJsonResponse(request.exchange, 200, FormatBackupListing(listing));
+  return {};
+}
+
+Status DeleteBackup(const AdminRequest& request) {
+  RETURN_IF_ERROR(request.ReadEmptyBody());
+  ASSIGN_OR_RETURN(const auto database_id, ParseDatabaseId(request.FindParameter("id")));
+  // The name alone could select the backup of the database that has replaced the lost one.
+  if (!database_id) return MakeError(ErrorCode::kInvalidArgument, "the parameter id is required");
+  ASSIGN_OR_RETURN(const bool is_erased,
+                   request.BindClient()->DeleteBackup({request.database_name, database_id}));
+  SendJsonResponse(request.exchange, 200, fmt::format(R"({{"has_shared_layers":{}}})", !is_erased));
   return {};
 }
 
@@ -380,6 +411,8 @@ constexpr Route kRoutes[] = {
      {"primary_region", "max_size_bytes", "cache_policy", "transaction_mode", "settings"}},
     {"GET", "databases/*/export", ExportDatabase, {"raw"}},
     {"POST", "databases/*/verify", VerifyDatabase, {"history"}},
+    {"GET", "backups", ListBackups, {"name", "cursor", "limit"}},
+    {"DELETE", "databases/*/backup", DeleteBackup, {"id"}},
     {"GET", "jobs", ListJobs, {"cursor", "limit"}},
     {"POST", "jobs", StartJob},
     {"GET", "jobs/*", InspectJob},

@@ -14,6 +14,10 @@ namespace {
 constexpr std::string_view kJobKindNames[] = {"migrate", "patch", "delete", "purge"};
 static_assert(std::size(kJobKindNames) == std::to_underlying(FleetJobKind::kMaxValue) + 1);
 
+constexpr std::string_view kBackupStateNames[] = {"active", "copying", "disabled",
+                                                  "region_not_allowed", "unknown"};
+static_assert(std::size(kBackupStateNames) == std::to_underlying(BackupState::kMaxValue) + 1);
+
 Result<ForkSource> ReadTargetCommit(const std::string& database_name, const Json& object) {
   std::optional<std::string> token;
   std::optional<std::string> timestamp;
@@ -47,6 +51,18 @@ Result<std::optional<DatabaseId>> ReadDatabaseId(const Json& object) {
   return ParseDatabaseId(text);
 }
 
+Result<BackupSelection> ReadBackupSelection(const Json& object) {
+  RETURN_IF_ERROR(CheckFieldNames(object, "from_backup", {"database", "id", "timestamp"}));
+  std::optional<std::string> database_name;
+  RETURN_IF_ERROR(ReadField(object, "database", database_name));
+  if (!database_name)
+    return MakeError(ErrorCode::kInvalidArgument, R"(from_backup needs "database")");
+  RETURN_IF_ERROR(ValidateName("database", *database_name));
+  ASSIGN_OR_RETURN(const auto database_id, ReadDatabaseId(object));
+  ASSIGN_OR_RETURN(const ForkSource target, ReadTargetCommit(*database_name, object));
+  return BackupSelection{*database_name, database_id, target.timestamp};
+}
+
 OrderedJson ConvertToJson(const std::optional<std::string>& text) {
   return text ? OrderedJson(*text) : OrderedJson();
 }
@@ -55,6 +71,13 @@ OrderedJson ConvertToJson(const Usage& usage) {
   OrderedJson object;
   for (const auto& [name, counter] : kUsageCounters) object[name] = usage.*counter;
   return object;
+}
+
+OrderedJson ConvertToJson(const BackupStatus& backup) {
+  return {{"state", kBackupStateNames[std::to_underlying(backup.state)]},
+          {"token", backup.token ? OrderedJson(backup.token->ToString()) : OrderedJson()},
+          {"lag_ms", backup.lag ? OrderedJson(ToMilliseconds(*backup.lag)) : OrderedJson()},
+          {"restore_pending", backup.is_restore_pending}};
 }
 
 // The fields that a manifest has.
@@ -206,11 +229,18 @@ Result<DatabaseSettings> ParseImportParameters(const QueryParameters& parameters
 
 Result<CreateDatabaseRequest> ParseCreateBody(std::string_view body) {
   Json object;
-  RETURN_IF_ERROR(ParseBody(body, ListSettingNames({"fork_from"}), object));
+  RETURN_IF_ERROR(ParseBody(body, ListSettingNames({"fork_from", "from_backup"}), object));
   CreateDatabaseRequest request;
   ASSIGN_OR_RETURN(request.settings, ReadSettings(object));
   if (const Json& source = object["fork_from"]; !source.is_null()) {
     ASSIGN_OR_RETURN(request.fork_source, ReadForkSource(source));
+  }
+  if (const Json& backup = object["from_backup"]; !backup.is_null()) {
+    ASSIGN_OR_RETURN(request.backup, ReadBackupSelection(backup));
+  }
+  if (request.fork_source && request.backup) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     R"(give at most one of "fork_from" and "from_backup")");
   }
   return request;
 }
@@ -291,7 +321,13 @@ Status ParseEmptyBody(std::string_view body) {
 }
 
 std::string FormatDatabaseStatus(const DatabaseStatus& status) {
-  return FormatJson(ConvertToJson(status));
+  OrderedJson fields = ConvertToJson(status);
+  if (status.backup) fields["backup_status"] = ConvertToJson(*status.backup);
+  if (const std::optional<RestoredCommit>& commit = status.restored_commit) {
+    fields["restored_token"] = commit->token.ToString();
+    fields["restored_commit_at"] = FormatTimestamp(commit->commit_time);
+  }
+  return FormatJson(fields);
 }
 
 std::string FormatRevocationReport(const std::optional<DatabaseStatus>& status,
@@ -335,6 +371,21 @@ std::string FormatDeletedDatabaseListing(const DeletedDatabaseListing& listing) 
   }
   return FormatJson(
       {{"databases", std::move(databases)}, {"next_cursor", ConvertToJson(listing.next_cursor)}});
+}
+
+std::string FormatBackupListing(const BackupListing& listing) {
+  OrderedJson backups = OrderedJson::array();
+  for (const BackupDescription& backup : listing.backups) {
+    backups.push_back({{"name", backup.name},
+                       {"id", backup.database_id.ToString()},
+                       {"primary_region", backup.primary_region},
+                       {"state", kBackupStateNames[std::to_underlying(backup.state)]},
+                       {"size_bytes", backup.size_bytes},
+                       {"created_at", FormatTimestamp(backup.creation_time)},
+                       {"deleted_at", FormatTimestamp(backup.deletion_time)}});
+  }
+  return FormatJson(
+      {{"backups", std::move(backups)}, {"next_cursor", ConvertToJson(listing.next_cursor)}});
 }
 
 std::string FormatJob(const Job& job) { return FormatJson(ConvertToJson(job)); }

@@ -12,6 +12,7 @@ namespace wakedb {
 struct CreateDatabaseRequest {
   DatabaseSettings settings;
   std::optional<ForkSource> fork_source;
+  std::optional<BackupSelection> backup;
 };
 
 // An empty body stands for {}. An unknown or mistyped field is an error that names it.
@@ -39,6 +40,7 @@ std::string FormatRevocationReport(const std::optional<DatabaseStatus>& status,
                                    const std::optional<std::vector<Job>>& jobs);
 std::string FormatDatabaseListing(const DatabaseListing& listing, const ListingFilter& filter);
 std::string FormatDeletedDatabaseListing(const DeletedDatabaseListing& listing);
+std::string FormatBackupListing(const BackupListing& listing);
 std::string FormatJob(const Job& job);
 std::string FormatJobListing(const JobListing& listing);
 std::string FormatPurgeReport(const std::vector<Job>& jobs);

@@ -47,6 +47,8 @@ Result<QueryResult> TestCluster::Client::ExecuteSql(const std::vector<std::strin
 
 TestCluster::TestCluster(Simulation& simulation, TestClusterOptions options)
     : simulation_(simulation), options_(std::move(options)) {
+  if (options_.has_backup_store && !backup_store_)
+    backup_store_ = CreateMemoryStore(options_.store_profile);
   for (const std::string& region : options_.regions) {
     const bool is_shared = options_.shares_bucket && !buckets_.empty();
     buckets_[region] = is_shared ? buckets_.at(options_.regions.front()) : CreateMemoryStore();
@@ -140,6 +142,12 @@ Status TestCluster::InitializeNode(const std::string& node_id, Node& node) {
   if (options_.has_cache_store)
     database.storage.cache_store =
         CreateScheduledStore(cache_stores_.at(info.region), options_.store_scheduler);
+  if (options_.has_backup_store) {
+    StoreSchedulerOptions scheduler_options = options_.store_scheduler;
+    scheduler_options.bucket_name = "backup";
+    database.backup.store = CreateScheduledStore(
+        CreateDelayedStore(backup_store_, options_.region_round_trip), scheduler_options);
+  }
   ASSIGN_OR_RETURN(node.service, StartDatabaseService(node.stores, *node.peers, *node.membership,
                                                       database, deadline));
   if (options_.start_frontend) {

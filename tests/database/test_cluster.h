@@ -38,6 +38,10 @@ struct TestClusterOptions {
   bool sends_request_time = false;
   bool has_disk_cache = false;
   bool has_cache_store = false;
+  // Several clusters may share it.
+  std::shared_ptr<MemoryStore> backup_store;
+  // The cluster creates one if that is null.
+  bool has_backup_store = false;
   // A query takes no simulated time.
   DatabaseOptions database{.balancing = {.min_forwarded_percent = 0}};
   MembershipOptions membership;
@@ -105,6 +109,7 @@ class TestCluster {
   Simulation& GetSimulation() { return simulation_; }
   MemoryStore& GetBucket(const std::string& region) { return *buckets_.at(region); }
   MemoryStore& GetCacheStore(const std::string& region) { return *cache_stores_.at(region); }
+  const std::shared_ptr<MemoryStore>& GetBackupStore() { return backup_store_; }
   // It survives the node's restarts.
   SimulatedCacheDirectory& GetDisk(const std::string& node_id) { return *disks_.at(node_id); }
   void SetRegionsPartitioned(const std::string& first, const std::string& second,
@@ -174,6 +179,7 @@ class TestCluster {
   const TestClusterOptions options_;
   std::map<std::string, std::shared_ptr<MemoryStore>> buckets_;
   std::map<std::string, std::shared_ptr<MemoryStore>> cache_stores_;
+  std::shared_ptr<MemoryStore> backup_store_ = options_.backup_store;
   std::map<std::string, std::shared_ptr<SimulatedCacheDirectory>> disks_;
   // Each node lives on the stack of its process's main fiber.
   std::map<std::string, Node*> nodes_;

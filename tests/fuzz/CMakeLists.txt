@@ -25,7 +25,7 @@ target_link_libraries(libfuzzer_entry PRIVATE wakedb_test_support)
 
 add_subdirectory(regressions)
 
-foreach(target text layer cache tiers client storage cluster)
+foreach(target text layer cache tiers client storage backup cluster)
   add_test(NAME fuzz.${target} COMMAND fuzz ${target} --seed-count 500)
   # Shows that mutations reach the product.
   set_tests_properties(fuzz.${target} PROPERTIES FAIL_REGULAR_EXPRESSION " 0 rejected" COST 50)

@@ -50,7 +50,8 @@ class TargetNode {
  public:
   TargetNode(Simulation& simulation, const std::shared_ptr<ObjectStore>& store,
              const std::string& node_id, const CollectionOptions& collection = {},
-             const StorageOptions& storage = {})
+             const StorageOptions& storage = {},
+             const std::shared_ptr<ObjectStore>& backup_store = nullptr)
       : address_{node_id, 8080} {
     NodeOptions options{.node_id = node_id, .region = node_id.substr(0, node_id.find('-'))};
     options.database.storage = storage;
@@ -64,6 +65,7 @@ class TargetNode {
     options.database.storage.max_write_set_memory_bytes = 8 * kKiB;
     Future<bool> started;
     process_ = &simulation.StartProcess(node_id, [&] {
+      if (backup_store) options.database.backup.store = CreateScheduledStore(backup_store);
       started.SetValue(
           StartNode(options, {.default_store = CreateScheduledStore(store)}).has_value());
     });
@@ -237,6 +239,26 @@ void RunTiersTarget() {
       first.SendAdminRequest("GET", "/" + name);
     }
     SleepFor(3s);
+  });
+}
+
+void RunBackupTarget() {
+  RunSimulation(1, [](Simulation& simulation) {
+    TargetNode node(
+        simulation, CreateMemoryStore("express"), "us",
+        {.retention_period = 2s, .grace_period = 0s, .step_interval = 0s, .pass_interval = 3s}, {},
+        CreateMemoryStore("express"));
+    node.SendAdminRequest("POST", "/a/import", GetSampleFile());
+    node.SendAdminRequest("PUT", "/b", R"({"fork_from":{"database":"a"}})");
+    node.ExecuteSql("b", kWrite);
+    SleepFor(3s);
+    node.SendAdminRequest("PUT", "/c", R"({"from_backup":{"database":"b"}})");
+    node.ExecuteSql("c", "PRAGMA integrity_check");
+    node.ExecuteSql("b", kBulkWrite);
+    node.SendAdminRequest("GET", "/b");
+    node.SendRequest("GET", "/admin/v1/backups");
+    SleepFor(3s);
+    node.SendAdminRequest("DELETE", "/b?purge=true");
   });
 }
 

@@ -13,6 +13,9 @@ void RunStorageTarget();
 // Reads from a peer's disk, offers of second copies, and the directories in `cache_store`.
 void RunTiersTarget();
 
+// Updates, restores, collection and purges of backups.
+void RunBackupTarget();
+
 // Forwarding, replication by push and through the store, and takeover.
 void RunClusterTarget();
 

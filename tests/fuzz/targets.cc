@@ -103,6 +103,7 @@ const std::map<std::string, FuzzTarget>& GetFuzzTargets() {
        {RunStorageTarget,
         {"sqlite file", "compressed", "WKMF", "WKLY", "WKHS", "WKHR", "WKCT", "WKDR", "WKPN",
          "WKPK"}}},
+      {"backup", {RunBackupTarget, {"WKBR", "WKBS", "WLOG"}}},
       {"cluster",
        {RunClusterTarget,
         {"peer frame", "compressed", "WLOG", "WTRM", "WKMF", "WKIT", "WKHB", "WKPH", "WKPP"}}}};

@@ -32,6 +32,8 @@ TEST(Simulator, SeedsProduceEveryKindOfEvent) {
                                           "revoke",
                                           "revoked_read",
                                           "restore_in_place",
+                                          "restore_backup",
+                                          "restore_after_loss",
                                           "relocation",
                                           "finished_purge_job",
                                           "resignation",

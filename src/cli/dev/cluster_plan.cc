@@ -15,6 +15,8 @@
 namespace wakedb {
 namespace {
 
+constexpr const char* kBackupBucket = "wakedb-backup";
+
 Result<Address> ReservePort(uint16_t port, ClusterPlan& plan) {
   const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
   if (descriptor < 0) return MakeSystemError("create", "a socket");
@@ -92,6 +94,7 @@ Result<std::vector<std::string>> BuildServeArgv(const DevOptions& options, const
   add_flag("--store", "s3://" + GetBucketName(options.regions.front()));
   add_flag("--store-endpoint",
            store.tls_address ? "https://" + store.tls_address->ToString() : store.GetUrl());
+  if (options.has_backups) add_flag("--backup-store", fmt::format("s3://{}", kBackupBucket));
   add_flag("--data-dir", options.data_directory / "nodes" / node.id);
   // Release 0.3.0 has no such cache.
   if (!options.uses_other_build || !options.cache_directory.empty()) {
@@ -159,6 +162,8 @@ Result<ClusterPlan> PlanCluster(DevOptions options, const std::string& executabl
   for (const std::string& region : options.regions) {
     store.argv.insert(store.argv.end(), {"--bucket", GetBucketName(region)});
   }
+  // Also without the flag, so that WAKEDB_BACKUP_STORE can name it.
+  store.argv.insert(store.argv.end(), {"--bucket", kBackupBucket});
   for (ProcessPlan& node : plan.nodes) {
     ASSIGN_OR_RETURN(node.peer_address, ReservePort(0, plan));
     ASSIGN_OR_RETURN(node.argv, BuildServeArgv(options, store, node));

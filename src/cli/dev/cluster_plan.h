@@ -17,6 +17,7 @@ struct DevOptions {
   // 0 selects free ports.
   size_t base_port = 8080;
   std::string store_profile = "local";
+  bool has_backups = false;
   // Absent: EstimateRoundTripMs() between world regions, and otherwise 0.
   std::optional<int> region_rtt_ms;
   // Empty selects the executable that runs the store.

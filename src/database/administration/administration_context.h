@@ -1,6 +1,7 @@
 #pragma once
 
 #include "database/api/administration.h"
+#include "database/backup/backup_service.h"
 #include "database/caching/cache_service.h"
 #include "database/jobs/fleet_service.h"
 #include "database/listing/listing_service.h"
@@ -31,6 +32,7 @@ struct AdministrationContext {
   FleetService& fleet_jobs;
   CacheService& caches;
   ListingService& listings;
+  BackupService& backups;
   RequestConditions conditions;
 
   DatabaseStatus DescribeManifest(const std::string& name, const Manifest& manifest) const {

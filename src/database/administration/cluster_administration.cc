@@ -6,6 +6,8 @@
 #include "database/administration/database_deleter.h"
 #include "database/administration/settings_rules.h"
 #include "database/administration/settings_updater.h"
+#include "database/backup/backup_collection.h"
+#include "database/backup/backup_point.h"
 #include "database/collection/collection_context.h"
 #include "database/collection/deleted_databases.h"
 #include "database/collection/pins.h"
@@ -100,14 +102,19 @@ class ClusterAdministration final : public Administration {
       ASSIGN_OR_RETURN(const VersionedManifest stored, context_.FindManifest(name));
       const Manifest& manifest = stored.manifest;
       DatabaseStatus status = context_.DescribeManifest(name, manifest);
-      if (read_count == kMaxStatusReadCount) return status;
+      const auto add_backup_status = [&](const std::optional<BackupProgress>& progress = {}) {
+        if (context_.backups.IsEnabled())
+          status.backup = InspectBackup(context_.node, manifest, status.token.lsn, progress);
+        return status;
+      };
+      if (read_count == kMaxStatusReadCount) return add_backup_status();
       if (!manifest.owner) {
         // During a wake or relocation, a database with queries has no owner in its manifest.
         if (context_.control.WaitForPendingClaim(name, manifest)) continue;
         status.cached_bytes = context_.caches.CountCachedBytes(name, manifest);
-        return status;
+        return add_backup_status();
       } else if (manifest.epoch == unanswered_epoch) {
-        return status;
+        return add_backup_status();
       } else if (std::optional<OwnerStatus> owner = context_.control.InspectOwner(name, manifest)) {
         status.token.lsn = owner->commit.lsn;
         status.size_bytes = uint64_t{owner->commit.page_count} * status.page_size;
@@ -116,7 +123,7 @@ class ClusterAdministration final : public Administration {
         status.usage = owner->usage.value_or(status.usage);
         status.has_current_token = true;
         status.cached_bytes = context_.caches.CountCachedBytes(name, manifest);
-        return status;
+        return add_backup_status(owner->backup);
       } else {
         // The owner may have just released the database.
         unanswered_epoch = manifest.epoch;
@@ -178,6 +185,33 @@ class ClusterAdministration final : public Administration {
     return context_.purges.PurgeDatabases(name, database_id, {}, context_.conditions.stop_token);
   }
 
+  Result<DatabaseStatus> RestoreBackup(const std::string& name, const BackupSelection& selection,
+                                       const DatabaseSettings& settings) override {
+    RETURN_IF_ERROR(GetBackupStore());
+    return DatabaseCreator(context_).RestoreBackup(name, selection, settings);
+  }
+
+  Result<BackupListing> ListBackups(const std::string& name, const std::string& start_after,
+                                    size_t max_count) override {
+    ASSIGN_OR_RETURN(ObjectStore* const store, GetBackupStore());
+    return wakedb::ListBackups(*store, name, start_after, max_count, MakeStepContext());
+  }
+
+  Result<bool> DeleteBackup(const BackupSelection& selection) override {
+    ASSIGN_OR_RETURN(ObjectStore* const store, GetBackupStore());
+    ASSIGN_OR_RETURN(const StoredBackup stored, FindBackup(*store, selection, MakeStepContext()));
+    const DatabaseId database_id = stored.record.database_id;
+    // An error may mean that its bucket is lost.
+    if (const auto live = context_.FindManifest(selection.database_name);
+        live && live->manifest.database_id == database_id) {
+      return MakeError(ErrorCode::kAlreadyExists,
+                       "database {} is live: set its field backup to false instead",
+                       selection.database_name);
+    }
+    RETURN_IF_ERROR(CheckNotCancelled(context_.conditions.stop_token));
+    return EraseBackup(*store, database_id, /*is_purge=*/false, MakeStepContext());
+  }
+
   Result<Job> StartJob(const FleetJobRequest& request) override {
     RETURN_IF_ERROR(ValidateSettings(context_.node, request.settings));
     RETURN_IF_ERROR(CheckNotCancelled(context_.conditions.stop_token));
@@ -199,6 +233,14 @@ class ClusterAdministration final : public Administration {
   }
 
  private:
+  Result<ObjectStore*> GetBackupStore() const {
+    ObjectStore* const store = context_.node.options.backup.store.get();
+    if (store == nullptr)
+      return MakeError(ErrorCode::kInvalidArgument, "this node has no backup_store");
+    RETURN_IF_ERROR(context_.node.RequireUpgradedCluster("backup_store", FormatLevel::kV4));
+    return store;
+  }
+
   Status ReadFlushedDatabase(
       const std::string& name,
       const std::function<Status(ObjectStore&, const Manifest&)>& read_layers) {

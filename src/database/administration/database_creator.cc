@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "database/administration/settings_rules.h"
+#include "database/backup/backup_point.h"
 #include "database/collection/deleted_databases.h"
 #include "database/collection/fork_point.h"
 #include "database/collection/layer_collection.h"
@@ -10,6 +11,7 @@
 #include "database/jobs/expiration.h"
 #include "database/listing/database_index.h"
 #include "database/purge/import_markers.h"
+#include "database/revocation_clock.h"
 #include "database/stored_schema.h"
 #include "storage/database_file.h"
 #include "storage/pack/wake_packs.h"
@@ -115,6 +117,58 @@ Result<DatabaseStatus> DatabaseCreator::UndeleteDatabase(const UndeleteRequest& 
                     context_.node.clock.GetCurrentTime());
 }
 
+Result<DatabaseStatus> DatabaseCreator::RestoreBackup(const std::string& name,
+                                                      const BackupSelection& selection,
+                                                      const DatabaseSettings& settings) {
+  const NodeContext& node = context_.node;
+  ASSIGN_OR_RETURN(Manifest manifest, PrepareManifest(name, settings));
+  if (const auto existing = context_.FindManifest(name); !existing.HasError(ErrorCode::kNotFound)) {
+    if (existing) return MakeNameInUseError(name);
+    const Result<CatalogEntry> entry = ReadCatalogEntry(node.stores, name, MakeStepContext());
+    if (!entry || entry->home == nullptr) return std::unexpected(existing.error());
+    // The name would have two writers if that bucket returned.
+    return MakeError(ErrorCode::kAlreadyExists,
+                     "the name {} may be in use, so restore under another: {}", name,
+                     existing.error().message);
+  }
+  ASSIGN_OR_RETURN(BackupPoint backup, FindBackupPoint(node, selection, MakeDeadline()));
+  // Like an undeleted database, it takes the original's place.
+  Manifest source = backup.record.manifest;
+  source.is_tombstone = true;
+  source.primary_region = manifest.primary_region;
+  InheritSettings(node, selection.database_name, source, manifest);
+  ApplySettings(settings, manifest);
+  RETURN_IF_ERROR(CheckForkRegions(name, manifest.policy, selection.database_name, source.policy));
+  RETURN_IF_ERROR(CheckAllowedRegions(node, name, manifest));
+  const absl::Cleanup drop_pages = [&] { context_.DropDisallowedPages(manifest); };
+  // The backup may lack the last revocation.
+  RETURN_IF_ERROR(SynchronizeRevocationClock(node, MakeDeadline()));
+  manifest.revocation_time = node.clock.GetRevocationTime();
+
+  ObjectStore& home = node.stores.GetStore(manifest.home_region);
+  const DatabaseId database_id = manifest.database_id;
+  ASSIGN_OR_RETURN(const auto record,
+                   context_.catalog.BeginCreation(name, manifest, "", MakeStepContext()));
+  // B8: after a failure, the copier only releases the pin.
+  const absl::Cleanup copy_layers = [&] {
+    context_.backups.GetRestoreCopier().RequestCopy(manifest.home_region, database_id);
+  };
+  absl::Cleanup discard_objects = [&] { DiscardCreation(record, manifest.home_region); };
+  const StoredSnapshot pinned = backup.point.base;
+  RETURN_IF_ERROR(WriteRestoreRecord(home, database_id, backup.point.base, MakeStepContext()));
+  RETURN_IF_ERROR(PinBackupSnapshot(*node.options.backup.store, backup.record, pinned, database_id,
+                                    MakeStepContext()));
+  ASSIGN_OR_RETURN(manifest.snapshot,
+                   BuildForkSnapshot(node.storage, home, database_id, backup.point,
+                                     GetTime() + node.options.sql.write_statement_timeout));
+  RETURN_IF_ERROR(CheckNotCancelled(context_.conditions.stop_token));
+  std::move(discard_objects).Cancel();
+  ASSIGN_OR_RETURN(DatabaseStatus status, RegisterDatabase(record, manifest));
+  const CommitInfo& commit = backup.GetCommit();
+  status.restored_commit = {{source.database_id, commit.lsn}, commit.commit_time};
+  return status;
+}
+
 Result<DatabaseStatus> DatabaseCreator::CreateFork(const std::string& name, Manifest manifest,
                                                    const DatabaseSettings& settings,
                                                    const ForkSource& source, const Manifest& parent,
@@ -196,6 +250,7 @@ Result<DatabaseStatus> DatabaseCreator::RegisterDatabase(const DatabaseRecord& r
     DiscardCreation(record, manifest.home_region);
   RETURN_IF_ERROR(stored);
   context_.catalog.PublishLocation(record.name, manifest.GetLocation());
+  context_.backups.RequestUpdate(record.name, manifest);
   if (manifest.cache_policy == DatabaseCachePolicy::kAlways)
     context_.caches.ApplyPolicy(record.name, manifest);
   RETURN_IF_ERROR(ScheduleExpiration(context_.node, record.name, manifest));

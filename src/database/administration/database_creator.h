@@ -15,6 +15,8 @@ class DatabaseCreator {
   Result<DatabaseStatus> ImportDatabase(const std::string& name, const ByteSource& file,
                                         const DatabaseSettings& settings);
   Result<DatabaseStatus> UndeleteDatabase(const UndeleteRequest& request);
+  Result<DatabaseStatus> RestoreBackup(const std::string& name, const BackupSelection& selection,
+                                       const DatabaseSettings& settings);
 
  private:
   Result<DatabaseStatus> CreateFork(const std::string& name, Manifest manifest,

@@ -66,6 +66,7 @@ Result<Manifest> DatabaseDeleter::WriteTombstone(const std::string& name, Deleti
   context_.control.BroadcastNotice(name, database_id, {revocation_time, database_id});
   RETURN_IF_ERROR(tombstone);
   if (mode == DeletionMode::kRestorable) RETURN_IF_ERROR(ArchiveDeletion(name, manifest));
+  context_.backups.RequestUpdate(name, manifest);
   hint_removal->WaitForValue(GetTime() + kHintRemovalTimeout);
   return manifest;
 }

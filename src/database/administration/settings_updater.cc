@@ -18,6 +18,7 @@ Result<DatabaseStatus> SettingsUpdater::UpdateDatabase(const std::string& name,
   const Manifest& manifest = released.manifest;
   if (settings.primary_region) context_.catalog.PublishLocation(name, manifest.GetLocation());
   context_.relocations.RequestRelocation(name, manifest);
+  context_.backups.RequestUpdate(name, manifest);
   if (settings.allowed_regions)
     RETURN_IF_ERROR(context_.control.DropDisallowedCaches(name, manifest, MakeDeadline()));
   if (settings.cache_policy == DatabaseCachePolicy::kNever) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "database/api/backup.h"
 #include "database/api/freshness.h"
 #include "database/api/job.h"
 #include "storage/usage.h"
@@ -83,6 +84,10 @@ struct DatabaseStatus {
   std::vector<UsageMonth> usage_months;
   // Not zero for a deleted database, which only the listing of a month has.
   WallTime deletion_time;
+  // Only from InspectDatabase(), on a node with a `backup_store`.
+  std::optional<BackupStatus> backup;
+  // Only from RestoreBackup().
+  std::optional<RestoredCommit> restored_commit;
 
   // What a listing needs.
   WAKEDB_FIELDS(name, primary_region, data_region, owner_node_id, epoch, token, page_size,
@@ -221,6 +226,18 @@ class Administration {
                                                          std::optional<DatabaseId> database_id) = 0;
   // Also erases the live database, if there is one, without reading or flushing it.
   virtual Result<std::vector<Job>> DeleteAndPurgeDatabase(const std::string& name) = 0;
+
+  // Creates a database with the content and the settings of a backup. Its default region is this
+  // node's. It refuses every earlier commit token and authentication token.
+  virtual Result<DatabaseStatus> RestoreBackup(const std::string& name,
+                                               const BackupSelection& selection,
+                                               const DatabaseSettings& settings) = 0;
+  // Lists the backups of the databases that have had `name`, or any name if that is empty.
+  virtual Result<BackupListing> ListBackups(const std::string& name, const std::string& start_after,
+                                            size_t max_count) = 0;
+  // Erases the backup of a lost or deleted database. Returns false while a restore or the backup of
+  // a fork still needs some of its layers.
+  virtual Result<bool> DeleteBackup(const BackupSelection& selection) = 0;
 
   // Returns once the job is stored. It needs format level 4.
   virtual Result<Job> StartJob(const FleetJobRequest& request) = 0;

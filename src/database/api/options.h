@@ -34,7 +34,20 @@ struct BalancingOptions {
   int min_forwarded_percent = 35;
 };
 
+// All nodes of a cluster need the same `store` and `region` (docs/backup.md).
+struct BackupOptions {
+  // Null disables backups and restores.
+  std::shared_ptr<ObjectStore> store;
+  // Where that bucket is. A database with `allowed_regions` is backed up only if they include it.
+  std::string region;
+  // Time between two segments of a node's backup log, unless one is full.
+  Duration interval = 1s;
+  // Pause between two listings of a bucket's manifests.
+  Duration scan_interval = 30s;
+};
+
 struct DatabaseOptions {
+  BackupOptions backup;
   BalancingOptions balancing;
   CollectionOptions collection;
   StreamOptions stream;

@@ -17,8 +17,6 @@ namespace {
 // Orphans and wrong location hints are rare, and finding them takes one request per partition or
 // bucket, so one visit in this many does.
 constexpr uint64_t kVisitsPerFullVisit = 16;
-// In a pin's path.
-constexpr size_t kForkIdComponentIndex = 3;
 
 using Objects = std::span<const ObjectInfo>;
 
@@ -29,11 +27,6 @@ struct CollectorServices {
   PurgeService& purges;
   ManifestHandler handle_live_database;
 };
-
-Result<UniqueId> ParseId(const std::string& component) {
-  if (const auto id = UniqueId::ParseHex(component)) return *id;
-  return MakeError(ErrorCode::kInvalidArgument, "path component {} is not an id", component);
-}
 
 StoreContext MakeLookupContext(const NodeContext& node) {
   return {GetTime() + node.options.request_timeout, StorePriority::kBackground};
@@ -101,7 +94,7 @@ Status CancelCreation(const CollectorServices& services, const CollectionContext
 
 Status VisitDatabase(const CollectorServices& services, const CollectionContext& context,
                      const std::string& component, Objects records) {
-  ASSIGN_OR_RETURN(const DatabaseId database_id, ParseId(component));
+  ASSIGN_OR_RETURN(const DatabaseId database_id, ParsePathId(component));
   ASSIGN_OR_RETURN(const auto state,
                    ReadDatabaseState(context.store, database_id, context.request));
   if (state.phase == DatabasePhase::kDeleted) {
@@ -137,28 +130,15 @@ Status VisitDatabase(const CollectorServices& services, const CollectionContext&
 
 Status VisitStream(const CollectorServices& services, const CollectionContext& context,
                    const std::string& component, Objects slots) {
-  ASSIGN_OR_RETURN(const StreamId stream_id, ParseId(component));
+  ASSIGN_OR_RETURN(const StreamId stream_id, ParsePathId(component));
   return CollectStream(context, services.node, services.catalog, services.control, stream_id,
                        slots);
-}
-
-// Deletes the layers, pins and deleted manifests that a paused writer stored after their database
-// was retired.
-Status VisitLateObjects(const CollectionContext& context, const std::string& component,
-                        Objects objects) {
-  ASSIGN_OR_RETURN(const DatabaseId database_id, ParseId(component));
-  ASSIGN_OR_RETURN(const bool is_retired,
-                   IsDatabaseRetired(context.store, database_id, context.request));
-  if (!is_retired) return {};
-  std::vector<std::string> paths;
-  for (const ObjectInfo& object : objects) paths.push_back(object.key);
-  return context.DeletePaths(paths);
 }
 
 // A hint's path is "purge-hints/<name>/<storage id>".
 Status VisitPurgeHint(const CollectorServices& services, const CollectionContext& context,
                       const std::string& component, Objects hints) {
-  ASSIGN_OR_RETURN(const StorageId storage_id, ParseId(component));
+  ASSIGN_OR_RETURN(const StorageId storage_id, ParsePathId(component));
   const std::string path = hints.front().key.substr(kPurgeHintPrefix.size());
   RETURN_IF_ERROR(
       services.purges.ResumePurge(context.store, path.substr(0, path.find('/')), storage_id));

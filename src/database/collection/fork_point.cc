@@ -47,9 +47,11 @@ std::unexpected<Error> MakeDamagedCommitError(const Error& damage, const CommitT
 
 Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifest,
                                 const ForkSource& source, WallTime flush_start_time,
-                                StoreContext context, MemoryPool& pool, TimePoint permit_deadline) {
+                                StoreContext context, MemoryPool& pool, TimePoint permit_deadline,
+                                ObjectStore* layer_store) {
   RETURN_IF_ERROR(ValidateTarget(manifest, source, flush_start_time));
-  ObjectStore& store = node.stores.GetStore(manifest.home_region);
+  ObjectStore& store =
+      layer_store != nullptr ? *layer_store : node.stores.GetStore(manifest.home_region);
   const auto is_after_target = [&](Lsn lsn, WallTime commit_time) {
     return source.token ? lsn > source.token->lsn
                         : source.timestamp && commit_time > *source.timestamp;
@@ -80,8 +82,10 @@ Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifes
   Result<std::vector<LogRecord>> records = read_records(is_after_target);
   for (StoredSnapshot start = manifest.snapshot;
        records.HasError(ErrorCode::kCorrupt) && cursor.link;) {
-    RETURN_IF_ERROR(CheckVersionIsRetained(store, source.database_name, manifest,
-                                           cursor.link->base_version, context));
+    if (layer_store == nullptr) {
+      RETURN_IF_ERROR(CheckVersionIsRetained(store, source.database_name, manifest,
+                                             cursor.link->base_version, context));
+    }
     const Error damage = records.error();
     ASSIGN_OR_RETURN(const std::optional<HistoryLink> previous,
                      BypassHistoryEntry(store, *cursor.link, min_version, context, start));

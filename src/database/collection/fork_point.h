@@ -19,10 +19,11 @@ struct ForkPoint {
 // Finds the commit that `source` selects in the history of `manifest`. A token or timestamp that
 // selects no retained commit is kInvalidArgument. So is a timestamp after both the snapshot's
 // commit and `flush_start_time`, because `manifest` may lack the commits up to it. Large records
-// need a permit of `pool` by `permit_deadline`.
+// need a permit of `pool` by `permit_deadline`. `layer_store` replaces the home bucket.
 Result<ForkPoint> FindForkPoint(const NodeContext& node, const Manifest& manifest,
                                 const ForkSource& source, WallTime flush_start_time,
-                                StoreContext context, MemoryPool& pool, TimePoint permit_deadline);
+                                StoreContext context, MemoryPool& pool, TimePoint permit_deadline,
+                                ObjectStore* layer_store = nullptr);
 
 // Returns a page store whose visible snapshot is that commit. `database_id` names its cache
 // entries.

@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "cluster/placement.h"
 #include "runtime/runtime.h"
+#include "storage/database_record.h"
 #include "store/partitioned_keys.h"
 
 namespace wakedb {
@@ -26,21 +27,12 @@ void ReportFailure(std::string_view path, const Status& status) {
   spdlog::warn("collection_deferred path={:?} error={:?}", path, status.error().message);
 }
 
-bool IsAssignedToNode(const NodeContext& node, std::string_view key_prefix) {
-  std::vector<std::string> node_ids;
-  for (const NodeStatus& peer : node.membership.ListNodes()) {
-    if (peer.IsServing() && &node.stores.GetStore(peer.node->region) == &node.GetLocalStore())
-      node_ids.push_back(peer.node->id);
-  }
-  return !node_ids.empty() && *SelectPlacement(node_ids, key_prefix) == node.GetLocalNode().id;
-}
-
 Status ScanPartition(const NodeContext& node, const ObjectScan& scan, size_t partition_index) {
   const CollectionOptions& options = node.options.collection;
-  ObjectStore& store = node.GetLocalStore();
+  ObjectStore& store = scan.scans_backup_store ? *node.options.backup.store : node.GetLocalStore();
   const std::string key_prefix = AddPartitionPrefix(partition_index, scan.path_prefix);
   std::string cursor;
-  while (IsAssignedToNode(node, key_prefix)) {
+  while (IsScanAssignedToNode(node, key_prefix, scan.scans_backup_store)) {
     SleepFor(options.step_interval);
     ASSIGN_OR_RETURN(auto listing,
                      store.ListObjects(key_prefix, cursor, kListPageSize, MakeStepContext()));
@@ -66,10 +58,39 @@ Status ScanPartition(const NodeContext& node, const ObjectScan& scan, size_t par
 
 }  // namespace
 
+Result<UniqueId> ParsePathId(const std::string& component) {
+  if (const auto id = UniqueId::ParseHex(component)) return *id;
+  return MakeError(ErrorCode::kInvalidArgument, "path component {} is not an id", component);
+}
+
+Status VisitLateObjects(const CollectionContext& context, const std::string& component,
+                        std::span<const ObjectInfo> objects) {
+  ASSIGN_OR_RETURN(const DatabaseId database_id, ParsePathId(component));
+  ASSIGN_OR_RETURN(const bool is_retired,
+                   IsDatabaseRetired(context.store, database_id, context.request));
+  if (!is_retired) return {};
+  std::vector<std::string> paths;
+  for (const ObjectInfo& object : objects) paths.push_back(object.key);
+  return context.DeletePaths(paths);
+}
+
+bool IsScanAssignedToNode(const NodeContext& node, std::string_view key_prefix,
+                          bool is_cluster_wide) {
+  std::vector<std::string> node_ids;
+  for (const NodeStatus& peer : node.membership.ListNodes()) {
+    if (peer.IsServing() &&
+        (is_cluster_wide || &node.stores.GetStore(peer.node->region) == &node.GetLocalStore()))
+      node_ids.push_back(peer.node->id);
+  }
+  return !node_ids.empty() && *SelectPlacement(node_ids, key_prefix) == node.GetLocalNode().id;
+}
+
 void RunObjectScan(const NodeContext& node, const ObjectScan& scan) {
-  auto& pass_seconds = RegisterGauge("wakedb_collection_pass_seconds",
-                                     "Duration of the last garbage collection pass.",
-                                     {{"prefix", std::string(scan.path_prefix)}});
+  const std::string label =
+      fmt::format("{}{}", scan.scans_backup_store ? "backup_store:" : "", scan.path_prefix);
+  auto& pass_seconds =
+      RegisterGauge("wakedb_collection_pass_seconds",
+                    "Duration of the last garbage collection pass.", {{"prefix", label}});
   // A node that restarts often must not always start with the same partition.
   const size_t first_index = GenerateRandom() % kPartitionCount;
   while (true) {

@@ -15,7 +15,22 @@ struct ObjectScan {
   std::function<Status(const CollectionContext& context, const std::string& component,
                        std::span<const ObjectInfo> objects)>
       visit_group;
+  // All nodes of the cluster then share the scan.
+  bool scans_backup_store = false;
 };
+
+// In a pin's path.
+inline constexpr size_t kForkIdComponentIndex = 3;
+
+Result<UniqueId> ParsePathId(const std::string& component);
+
+// A visitor that deletes what a paused writer stored after the id in `component` was retired.
+Status VisitLateObjects(const CollectionContext& context, const std::string& component,
+                        std::span<const ObjectInfo> objects);
+
+// Whether this node scans `key_prefix` in its own bucket, or else in one that all nodes share.
+bool IsScanAssignedToNode(const NodeContext& node, std::string_view key_prefix,
+                          bool is_cluster_wide = false);
 
 // Scans the node's own bucket forever, one listing or group per step_interval. Rendezvous hashing
 // assigns each key partition to one of the nodes that share the bucket.

@@ -384,7 +384,8 @@ Result<VersionedManifest> Catalog::RegisterDatabase(const DatabaseRecord& record
         created.manifest.creation_time = GetWallTime();
         created.manifest.revision = tombstone.manifest.revision;
         created.manifest.epoch = tombstone.manifest.epoch;
-        created.manifest.revocation_time = tombstone.manifest.GetRevocationTime();
+        created.manifest.revocation_time =
+            std::max(manifest.revocation_time, tombstone.manifest.GetRevocationTime());
         auto swapped = SwapManifest(home, name, std::move(created), context);
         if (swapped || swapped.HasError(ErrorCode::kPreconditionFailed)) return swapped;
         // No retry: if this one landed and the database was then deleted, its id would be reused.

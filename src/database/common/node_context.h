@@ -2,6 +2,7 @@
 
 #include "cluster/membership.h"
 #include "database/api/options.h"
+#include "database/common/backup_observer.h"
 #include "database/common/commit_clock.h"
 #include "database/common/cpu_budget.h"
 #include "database/common/statement_statistics.h"
@@ -22,6 +23,8 @@ struct NodeContext {
   mutable CommitClock clock{GetLocalNode(), GetLocalStore(), membership, options.max_clock_lead};
   mutable UploadTracker uploads;
   mutable StatementStatistics statements;
+  // Null without a `backup_store`. It is set before the first wake.
+  mutable BackupObserver* backups = nullptr;
 
   const NodeInfo& GetLocalNode() const { return *peers.GetLocalNode(); }
   ObjectStore& GetLocalStore() const { return stores.GetStore(GetLocalNode().region); }

@@ -273,6 +273,7 @@ Status SnapshotWriter::UpdateManifestLocked(const std::function<void(Manifest&)>
   const auto make_context = [&] {
     return StoreContext{GetTime() + node_.options.request_timeout, StorePriority::kFlush};
   };
+  const uint64_t initial_version = stored_.manifest.snapshot.lineage.version;
   bool is_updated = false;
   for (Backoff backoff(2s); IsOwnerLocked() && !stream_.IsStopped(); backoff.WaitBeforeRetry()) {
     VersionedManifest next = stored_;
@@ -297,6 +298,8 @@ Status SnapshotWriter::UpdateManifestLocked(const std::function<void(Manifest&)>
     AdoptManifestLocked(*std::move(current));
     if (is_updated) break;
   }
+  if (node_.backups != nullptr && stored_.manifest.snapshot.lineage.version != initial_version)
+    node_.backups->HandleNewSnapshot(database_);
   if (!IsOwnerLocked()) pipeline_.ReleaseRecords(pipeline_.RejectCommits());
   if (is_updated) return {};
   return MakeEpochEndedError();

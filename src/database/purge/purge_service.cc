@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "database/backup/backup_collection.h"
 #include "database/collection/layer_collection.h"
 #include "database/common/retry.h"
 #include "database/purge/fork_separation.h"
@@ -16,6 +17,7 @@ namespace wakedb {
 namespace {
 
 constexpr Duration kSeparationTimeout = 5min;
+constexpr Duration kFirstBackupPassTimeout = 3s;
 
 StoreContext MakePassContext() { return {GetTime() + kPurgeTimeout, StorePriority::kBackground}; }
 
@@ -105,6 +107,7 @@ Status PurgeService::PrepareCollection(ObjectStore& store, const DatabaseRecord&
   ASSIGN_OR_RETURN(const auto deleted,
                    ReadDeletedManifest(store, MakeDeletedManifestPath(name, storage_id), context));
   if (!deleted) return {};
+  RETURN_IF_ERROR(PurgeBackup(node_, deleted->database_id, context));
   // Another bucket may have no collector, and none of its objects proves the deletion.
   const auto relocation = ReadRelocationRecord(store, deleted->database_id, context);
   if (!relocation.HasError(ErrorCode::kCorrupt)) RETURN_IF_ERROR(relocation);
@@ -124,9 +127,14 @@ Status PurgeService::RunJobStep(StoredJob& stored, WallTime now) {
   if (initial.erasure_time == WallTime() || now - GetGracePeriod(node_) < initial.erasure_time) {
     return {};
   }
+  ASSIGN_OR_RETURN(const bool is_backup_erased, PurgeBackup(node_, target.database_id, context));
   if (initial.is_requested) {
     ASSIGN_OR_RETURN(const bool has_shared_layers, SeparateSharedLayers(stored, now));
     if (has_shared_layers) return {};
+    if (!is_backup_erased) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "a restore or the backup of a fork still needs layers in backup_store");
+    }
     // The caches know a fork's shared layers only by their storage id.
     for (const StorageLocation& location : initial.locations) {
       const StorageId id = location.storage_id;
@@ -171,6 +179,8 @@ Result<std::optional<Job>> PurgeService::RunFirstPass(const PurgeTarget& target,
   }
   ASSIGN_OR_RETURN(StoredJob stored, CreatePurgeJob({target}, context));
   RETURN_IF_ERROR(RunRecordedPass(stored, context));
+  // B7: the job repeats it, so the request need not wait for that bucket.
+  std::ignore = PurgeBackup(node_, target.database_id, {GetTime() + kFirstBackupPassTimeout});
   return std::move(stored.job);
 }
 

@@ -475,6 +475,8 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
     for (const auto& observer : primary->GetObservers())
       status.replicas.push_back(observer->GetReplicaStatus());
     status.usage = usage;
+    if (node_.backups != nullptr && primary->HoldsClaim())
+      status.backup = node_.backups->GetProgress(*primary);
     return SerializeValue(status, node_.GetFormatLevel());
   }
   if (request.operation == ControlOperation::kWaitForClaim) {

@@ -32,9 +32,11 @@ struct OwnerStatus {
   std::vector<ReplicaStatus> replicas;
   // Absent if the owner could not store it in time.
   std::optional<Usage> usage;
+  std::optional<BackupProgress> backup;
 
   WAKEDB_FIELDS(commit, log_tail_bytes, replicas)
   WAKEDB_FIELDS_V2(usage)
+  WAKEDB_FIELDS_V4(backup)
 };
 
 // Fails if `policy` has delete protection, or has not expired by `expiry_time` if that is set.

@@ -46,6 +46,7 @@ class FaultInjector {
         {"failing_cache_disk", &FaultInjector::FailCacheDisk},
         {"changed_cache_files", &FaultInjector::ChangeCacheFiles},
         {"failing_cache_store", &FaultInjector::FailCacheStore},
+        {"failing_backup_store", &FaultInjector::FailBackupStore},
         {"changed_cache_objects", &FaultInjector::ChangeCacheObjects},
         {"store_outage", &FaultInjector::StopBucket},
         {"slow_store", &FaultInjector::SlowBuckets},
@@ -337,8 +338,15 @@ class FaultInjector {
   }
 
   void FailCacheStore(const std::string& /*node_id*/) {
-    if (!targets_.options.has_cache_store) return;
-    MemoryStore& bucket = cluster_.GetCacheStore(DrawElement(targets_.options.regions));
+    if (targets_.options.has_cache_store)
+      FailOptionalBucket(cluster_.GetCacheStore(DrawElement(targets_.options.regions)));
+  }
+
+  void FailBackupStore(const std::string& /*node_id*/) {
+    if (targets_.options.has_backup_store) FailOptionalBucket(*cluster_.GetBackupStore());
+  }
+
+  void FailOptionalBucket(MemoryStore& bucket) {
     bucket.SetOutage(DrawOneIn(3));
     bucket.SetInterceptor([max_delay = DrawValue<Duration>({30ms, 3s})](
                               const InterceptedRequest& request, RequestBehavior& behavior) {

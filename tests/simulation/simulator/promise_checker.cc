@@ -55,6 +55,15 @@ void PromiseChecker::CheckFinalToken(const CommitToken& token) {
                               database.name, token.lsn, database.writes_by_lsn.rbegin()->first));
 }
 
+void PromiseChecker::CheckBackupToken(const CommitToken& token, TimePoint time) {
+  const Lsn lsn =
+      std::prev(databases_[token.database_id].acknowledged_lsns.lower_bound(time))->second;
+  if (token.lsn < lsn) {
+    ReportViolation(
+        fmt::format("lagging backup: it ends at {}, expected LSN {}", token.ToString(), lsn));
+  }
+}
+
 void PromiseChecker::RecordCommit(const CommitToken& token, WriteId write_id) {
   if (write_id < 0)
     ReportViolation(

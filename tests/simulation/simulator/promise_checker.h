@@ -32,6 +32,9 @@ class PromiseChecker {
   // Promise 1: `token`, the database's last, covers every commit that any client has seen.
   void CheckFinalToken(const CommitToken& token);
 
+  // `token`, the last of a backup, covers every commit that was acknowledged before `time`.
+  void CheckBackupToken(const CommitToken& token, TimePoint time);
+
   // Promise 2: all clients see the same write at one LSN, and see no write twice.
   void RecordCommit(const CommitToken& token, WriteId write_id);
   void RecordPrefix(DatabaseId database_id, const std::vector<WriteId>& write_ids);

@@ -3,6 +3,7 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "tests/simulation/simulator/backup_workload.h"
 #include "tests/simulation/simulator/driver_workload.h"
 #include "tests/simulation/simulator/fault_injector.h"
 #include "tests/simulation/simulator/hrana_frontend.h"
@@ -153,6 +154,13 @@ void RunPhases(Workload& workload, TransactionWorkload* transactions, const Faul
     });
   });
   tasks.SpawnTask([&] { RunAdministrators(workload, schedule); });
+  if (workload.options.has_backup_store && !workload.transient_names.empty()) {
+    tasks.SpawnTask([&] {
+      RunClients(workload, schedule, 700ms, [&](const std::string& node_id) {
+        std::ignore = RunBackupRestore(workload, node_id, DrawElement(workload.permanent_names));
+      });
+    });
+  }
   if (DrawOneIn(3)) tasks.SpawnTask([&] { RunMoves(workload, schedule); });
   workload.event_counts["fault"] = InjectFaults(targets, schedule);
   tasks.JoinAll();
@@ -171,6 +179,8 @@ void RunPhases(Workload& workload, TransactionWorkload* transactions, const Faul
   if (transactions != nullptr)
     RequireTransactionProgress(workload, *transactions, &TransactionWorkload::CheckFinalState);
   CheckPurgeJobs(workload);
+  tasks.JoinAll();
+  if (workload.options.has_backup_store) CheckLossOfBuckets(workload);
 }
 
 SeedOutcome RunScenario(Simulation& simulation, uint64_t seed, ClientDefect client_defect) {
@@ -183,6 +193,7 @@ SeedOutcome RunScenario(Simulation& simulation, uint64_t seed, ClientDefect clie
     return CreateFaultyMembership(node, std::move(membership), node_faults[node->id]);
   };
   if (seed % kDriverSeedStep == 1) AddHranaFrontend(options);
+  if (seed % kBackupSeedStep == 2) AddBackupStore(options);
   TestCluster cluster(simulation, options);
 
   Workload workload{cluster,

@@ -39,6 +39,8 @@ struct Workload {
   WriteId last_write_id = 0;
   // By database name: the token of the latest response to any client.
   std::map<std::string, std::optional<CommitToken>> last_tokens;
+  // Where the backups are restored after the loss of `cluster`.
+  std::optional<TestCluster> new_cluster;
 };
 
 // Fails if the statement did, and reports an error that no fault explains.
