@@ -45,6 +45,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Large statements on a cold database](large-cold-statements.md)
 - [Statements that visit a whole database](whole-database-statements.md)
 - [Disk cache](disk-cache.md)
+- [Reading the disk cache in batches](disk-passes.md)
 - [Peers' disks and second copies](peer-cache.md)
 - [A low-latency bucket as the cache](cache-store.md)
 

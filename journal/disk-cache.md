@@ -34,10 +34,9 @@ A hole is punched one maintenance round after its extent was freed. Otherwise a 
 The prototype let the fetch queue read the disk, and collapsed to a p99 of 60 s. A read of 100 µs ends before runahead's first pass starts, so it counted as a serial miss, and read-ahead then fetched whole B-trees.
 
 A hit is now read inside `ReadPage()`, even when the caller only probes with an expired deadline. To runahead it is no miss at all: no clone, no fiber, no read-ahead.
-A scan would then be serial, so a statement that has *waited* 3 ms for the disk runs a pass, and again whenever its wait has grown by a quarter.
-A count of reads was the first idea. Time also covers a disk that is slow but within its timeout, where 60 serial reads of 20 ms would take four times as long as the store.
+A scan or a join would then be serial, so passes find its further pages. [Their rule](disk-passes.md) first counted the time that the statement had waited, and now counts its reads.
 
-Each database has at most 16 reads on the disk. A limit for the whole node was rejected, because a starved worker would hold its permits. Without any limit, a scan's 48 MiB would make other reads time out, and the disk would count as stalled.
+Each database has at most 16 large reads on the disk, and 64 below 64 KiB. A limit for the whole node was rejected, because a starved worker would hold its permits. Without any limit, a scan's 48 MiB would make other reads time out, and the disk would count as stalled.
 
 ## What is worth keeping
 
@@ -50,7 +49,7 @@ Everything is ranked by reads per byte, with a half-life of a day, so that the m
 | Scans | Not kept and not counted. | Counted, one scan would weigh as much as 20 wakes. |
 | Eviction | Whole databases. A copy needs twice the victim's rank, and the victim's hits become misses, so it can return. | By layer: it needs every header in memory. Sampling victims: most entries are small and dense, so a sample often has no large one. |
 | Wake packs | A local database fetches none, writes no working set pack, and checks its tree pack every 16 versions. Others keep a copy until another node changes the database. | Never updating them: the wake after a lost disk would find a tree pack of any age. |
-| Forks | Each fills its own file and counts in full. Only with `cache_policy = always` does one read its source's file, which lets a benchmark start with 25,000 databases on disk. | A cache keyed by layer: forks of one file would make it look perfect. |
+| Forks | Each fills its own file and counts in full. Only if it or its source has `cache_policy = always` does it read the source's file, which lets a benchmark start with 25,000 databases on disk. | A cache keyed by layer: forks of one file would make it look perfect. |
 
 ## Purges
 
@@ -93,6 +92,13 @@ Each p99 rests on the slowest 6 of 571 answers.
 
 A start with 100,000 files, whose inodes were in the kernel's cache: the node served after 1.0 s, had read every header after 9.6 s, and used 77 MB more memory. 10 TB of whole databases are about 15,000 files.
 The first version waited for the whole scan. A database that woke before its end would have had no cache until its next sleep, so the listing alone now opens the cache, and each header is loaded on demand.
+
+## Errors without a fault
+
+The benchmarks counted 0.04 to 0.1 disk errors per wake while databases were put to sleep with `drop_cache`, and once 5 errors and 300 misses in a storm. They had two causes.
+
+- A header load that started during an erasure found the file unlinked. It counted an error and marked the file as lost, which could also remove the database's next file. A missing file now means nothing to an operation that spans a removal.
+- The errors in storms are reads that exceed their 50 ms. Two nodes on the same virtual disk logged them in the same 3 ms, so the disk had stalled. All reads go to the store until that read ends, which gives the misses. That is the design.
 
 ## Not done
 

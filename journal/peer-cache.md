@@ -47,10 +47,20 @@ Reading from peers gains only where the old node still runs. Second copies gain 
 | The same again | 208 | The same | 820 / 7,365 | 12.6 | 28, 2.0 | 13.8 |
 
 The target is a p99 of 150 ms at 417 wakes/s on 8 cores. The first row meets it at half the rate on half the cores, in one run. The others do not, and cannot show whether they would on idle cores: without a cache, `uuid` took 209 / 1,653 under the same load.
-The slowest wakes of the first row are page loads (74 / 189) and first writes (76 / 169). Both start only after the manifest's GET, because a new node has no [cached manifest](one-round-wake.md). The peer's file has one, which the lookup could return. That is not built.
+The slowest wakes of the first row are page loads (74 / 189) and first writes (76 / 169). Both start only after the manifest's GET, because a new node has no [cached manifest](one-round-wake.md). The lookup [now returns the peer's](#a-peers-manifest).
 
 The last row shows a cost of the 25 ms rule. The mean includes the reader's own wait for a CPU, so a starved node turns to the store, which takes more CPU, and does so without packs.
 Timing only the peer's part would avoid that.
+
+## A peer's manifest
+
+From a peer's disk, `uuid` took 57 / 204 ms and 9.9 ms of CPU time. 25 ms of that was the manifest's GET, before which nothing ran. The node also wrote 765 KB per wake to its own disk.
+
+- The lookup's reply now has the peer's cached manifest, and the wake starts on it if it arrives before the store's. Rule C7 already allowed a manifest of any age, so the protocol is the same.
+- The peer drops the manifest that it hands out, as a node does at its own wake. So an outdated one wastes one wake, not each.
+- A peer that has missed a purge could make the node copy that database. A wake that finds its manifest's database deleted now erases it from the node's caches.
+- Blocks from a peer that has the whole database count as misses but are not written. The peer serves them as fast next time, and the copy that those misses earn would replace them.
+- The benchmark reported that its wakes "were not cold". The server had counted a pass's reads of a disk as GETs, also in `Server-Timing`.
 
 ## What the checks found
 

@@ -34,6 +34,8 @@ struct ReadContext {
   TimePoint round_end_time{};
   uint32_t request_count = 0;
   Duration wait_time{};
+  // The part of `request_count` that is for a database on this node's or a peer's disk.
+  uint32_t local_request_count = 0;
   // ReadPage() reads a block of the disk cache even after `deadline`, and counts it only here.
   Duration disk_wait_time{};
   // Set when ReadPage() finds its page neither cached nor requested.

@@ -57,6 +57,7 @@ TEST(DiskCache, AJoinReadsEachLevelOfATreeInOneBatch) {
         "us-0", {"SELECT sum(length(hex(value))) FROM links JOIN items ON id = item_id"});
     EXPECT_EQ(result->GetInteger(), 120'000);
     EXPECT_GE(disk.read_count - initial_read_count, 30);
+    EXPECT_EQ(result->response.timing.store_request_count, 0);
     EXPECT_LT(GetTime() - start_time, 15 * disk.latency);
   });
 }

@@ -42,11 +42,68 @@ TEST(PeerCache, ANewNodeReadsAndCopiesFromThePeerThatHasTheData) {
       EXPECT_EQ(items.pack_get_count == 0, reads_peers);
       if (!reads_peers) return;
       SleepFor(3s);
+      EXPECT_EQ(cluster.GetDisk(node_ids[0]).GetAllocatedBytes(), 0);
       ASSERT_OK(cluster.ExecuteSql(node_ids[0],
                                    {"SELECT value FROM items WHERE id IN (50, 1550, 2550)"}));
       SleepFor(3s);
       EXPECT_TRUE(items.IsOnDisk(node_ids[0]));
       EXPECT_EQ(items.layer_get_count, 0);
+    });
+  }
+}
+
+TEST(PeerCache, AFirstWriteOnAPeersManifestWaitsForOneRequest) {
+  RunWithCluster(MakeOptions(/*replicates=*/false), [](TestCluster& cluster) {
+    CachedItems items(cluster);
+    const std::vector<std::string> node_ids = items.RankNodes();
+    MoveFileToLastNode(cluster, node_ids);
+    cluster.GetBucket("us").SetProfile("local");
+    cluster.GetBucket("us").SetInterceptor(
+        [](const InterceptedRequest&, RequestBehavior& behavior) {
+          behavior.first_byte_delay = 100ms;
+        });
+    const TimePoint start_time = GetTime();
+    ASSERT_OK(cluster.ExecuteSql(node_ids[0], {kInsertItem}));
+    EXPECT_LT(GetTime() - start_time, 150ms);
+  });
+}
+
+TEST(PeerCache, APeersOutdatedManifestHasNoEffect) {
+  for (const bool is_deleted : {false, true}) {
+    RunWithCluster(MakeOptions(/*replicates=*/false), [&](TestCluster& cluster) {
+      CachedItems items(cluster);
+      const std::vector<std::string> node_ids = items.RankNodes();
+      // Each node that opens it starts a copy.
+      items.SetPolicy(node_ids[0], kAlways);
+      SleepFor(1s);
+      const SimulatedCacheDirectory::Image old_image = cluster.GetDisk(node_ids[0]).CopyImage();
+      const std::string sql = "UPDATE items SET value = value || 'x' WHERE id = 50 RETURNING value";
+      ASSERT_OK(cluster.ExecuteSql(node_ids[0], {"UPDATE items SET value = 7 WHERE id = 50"}));
+      items.Sleep(node_ids[0]);
+      if (is_deleted) {
+        ASSERT_OK(cluster.DeleteDatabase(node_ids[0], "db", /*purges=*/false));
+      }
+      for (const std::string& node_id : {node_ids.back(), node_ids[0]})
+        cluster.StopNode(node_id, 5s);
+      cluster.GetDisk(node_ids.back()).RestoreImage(old_image);
+      cluster.GetDisk(node_ids[0]).RestoreImage({});
+      for (const std::string& node_id : {node_ids.back(), node_ids[0]}) cluster.StartNode(node_id);
+      SleepFor(1s);
+
+      const auto& outdated_count =
+          RegisterCounter("wakedb_cached_manifest_wakes_total",
+                          "Wakes that started on a cached manifest.", {{"outcome", "outdated"}});
+      const double initial_count = outdated_count.Value();
+      const auto result = cluster.ExecuteSql(node_ids[0], {sql});
+      SleepFor(3s);
+      EXPECT_EQ(outdated_count.Value(), initial_count + 1);
+      if (is_deleted) {
+        EXPECT_TRUE(result.HasError(ErrorCode::kNotFound));
+        EXPECT_EQ(cluster.GetDisk(node_ids[0]).GetAllocatedBytes(), 0);
+      } else {
+        ASSERT_OK(result);
+        EXPECT_EQ(std::get<std::string>(result->steps.back().rows.at(0).at(0)), "7x");
+      }
     });
   }
 }
@@ -74,6 +131,10 @@ TEST(PeerCache, AFaultyPeerCostsOnlyABoundedWait) {
         inject_fault(cluster, node_ids.back());
         const TimePoint start_time = GetTime();
         items.CheckRows(node_ids[0]);
+        // The slow disk can serve those rows in one batch, after which it must be skipped.
+        if (cluster.GetDisk(node_ids.back()).latency == 40ms) {
+          ASSERT_OK(cluster.ExecuteSql(node_ids[0], {"SELECT value FROM items WHERE id = 1550"}));
+        }
         EXPECT_GT(items.layer_get_count, 0);
         // 30 serial reads of the slow disk would take 1.2 s.
         EXPECT_LT(GetTime() - start_time, 500ms);

@@ -33,6 +33,10 @@ void CheckContract(CacheDirectory& directory) {
     });
   }));
 
+  // A read that is left to a following fiber's batch is submitted even if that fiber reads nothing.
+  SpawnFiber([] {});
+  EXPECT_EQ(file->ReadRange({2 * kSectorBytes, 5}, kNoDeadline), "first");
+
   ASSERT_OK(file->DiscardRanges(std::array{FileRange{3 * kSectorBytes, 2 * kSectorBytes}}));
   ASSERT_OK_AND_ASSIGN(const auto reopened, directory.OpenFile("a", kExisting, kNoDeadline));
   EXPECT_EQ(reopened->ReadRange({3 * kSectorBytes, 1}, kNoDeadline), std::string(1, '\0'));

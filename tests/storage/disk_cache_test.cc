@@ -4,6 +4,7 @@
 
 #include "runtime/simulation/simulated_cache_directory.h"
 #include "runtime/simulation/simulation.h"
+#include "storage/cache/cache_metrics.h"
 #include "storage/layer_key.h"
 #include "storage/pack/wake_packs.h"
 #include "tests/storage/storage_fixture.h"
@@ -162,6 +163,43 @@ TEST(DiskCacheTest, ReadsAHitInTheCallersFiberEvenAfterItsDeadline) {
   });
 }
 
+TEST(DiskCacheTest, ReadsTheIndexesOfLargeLayersTogether) {
+  RunWithNode(kGiB, [](CachingNode& node) {
+    StoredDatabase database;
+    const auto remove_inline_indexes = [&] {
+      StoredSnapshot base = *database.pages->GetBase();
+      for (LayerInfo& layer : base.layers) layer.inline_index.clear();
+      database.pages->InstallBase(base);
+    };
+    // It reads one block of each layer, and the header.
+    const auto count_index_reads = [&] {
+      const uint64_t initial_count = node.disk->read_count;
+      EXPECT_EQ(node.VisitDatabase(database, 64), 0);
+      return node.disk->read_count - initial_count - 17;
+    };
+    remove_inline_indexes();
+    node.MakeLocal(database);
+    EXPECT_EQ(count_index_reads(), 2);
+
+    // A small layer leaves the bundle current, and a large one replaces it.
+    database.CommitPages({500});
+    database.FlushTail();
+    node.VisitDatabase(database, 1);
+    EXPECT_EQ(count_index_reads(), 2);
+    database.LoadPages(1, kPageCount);
+    remove_inline_indexes();
+    node.MakeLocal(database);
+    EXPECT_EQ(count_index_reads(), 2);
+
+    // The bundle was written last.
+    SimulatedCacheDirectory::Image image = node.disk->CopyImage();
+    image[database.name].rbegin()->second[0] ^= 1;
+    node.disk->RestoreImage(image);
+    EXPECT_GE(count_index_reads(), 16);
+    EXPECT_EQ(count_index_reads(), 2);
+  });
+}
+
 TEST(DiskCacheTest, KeepsWakePacksUntilAnotherNodeChangesTheDatabase) {
   RunWithNode(kGiB, [](CachingNode& node) {
     StoredDatabase database;
@@ -183,7 +221,6 @@ TEST(DiskCacheTest, KeepsWakePacksUntilAnotherNodeChangesTheDatabase) {
   });
 }
 
-// As when the cached manifest of a reused name is outdated. No purge would find that pack.
 TEST(DiskCacheTest, ATreePackGetsTheIndexesThatWereReadFromTheDisk) {
   RunWithNode(kGiB, [](CachingNode& node) {
     StoredDatabase database;
@@ -206,6 +243,7 @@ TEST(DiskCacheTest, ATreePackGetsTheIndexesThatWereReadFromTheDisk) {
   });
 }
 
+// As when the cached manifest of a reused name is outdated. No purge would find that pack.
 TEST(DiskCacheTest, KeepsNoWakePackOfAnotherDatabase) {
   RunWithNode(kGiB, [](CachingNode& node) {
     StoredDatabase database;
@@ -319,9 +357,10 @@ TEST(DiskCacheTest, PolicyAlwaysFillsWithoutAReadAndNeverRemovesTheFile) {
     EXPECT_TRUE(node.IsLocal(database));
     const uint64_t allocated_bytes = node.disk->GetAllocatedBytes();
     EXPECT_EQ(node.VisitDatabase(database, 1, 1, GenerateUniqueId(), kAlways), 0);
-    EXPECT_LE(node.disk->GetAllocatedBytes(), allocated_bytes + kSectorBytes);
+    EXPECT_EQ(node.VisitDatabase(database, 1, 1, GenerateUniqueId(), kAuto), 0);
+    EXPECT_LE(node.disk->GetAllocatedBytes(), allocated_bytes + 2 * kSectorBytes);
     EXPECT_EQ(node.VisitDatabase(database, 32, 1, database.id, kNever), 32);
-    EXPECT_LE(node.disk->GetAllocatedBytes(), kSectorBytes);
+    EXPECT_LE(node.disk->GetAllocatedBytes(), 2 * kSectorBytes);
   });
 }
 
@@ -341,6 +380,25 @@ TEST(DiskCacheTest, APurgeRemovesTheFilesOfItsForksAndAnOpenDatabaseWritesNoMore
     const SimulatedCacheDirectory::Image image = node.disk->CopyImage();
     ASSERT_EQ(image.size(), 1);
     EXPECT_EQ(image.begin()->first, other.name);
+  });
+}
+
+TEST(DiskCacheTest, OpeningAFileDuringItsErasureIsNoError) {
+  RunWithNode(kGiB, [](CachingNode& node) {
+    StoredDatabase database;
+    StoredDatabase others[2];
+    node.MakeLocal(database);
+    // They close its file.
+    for (StoredDatabase& other : others) node.VisitDatabase(other, 32);
+    const double initial_error_count = GetDiskCacheMetrics().errors.Value();
+    node.RunInProcess([&] {
+      std::ignore = node.GetCache().EraseDatabase(database.id, TimePoint::min());
+      SleepFor(node.disk->latency / 2);
+      EXPECT_TRUE(node.GetCache().FindDatabase(database.id));
+    });
+    SleepFor(1s);
+    EXPECT_EQ(GetDiskCacheMetrics().errors.Value(), initial_error_count);
+    EXPECT_FALSE(node.IsLocal(database));
   });
 }
 

@@ -12,8 +12,10 @@ namespace wakedb {
 // The reply is a CacheInventory.
 struct CacheLookup {
   std::string name;
+  // The sender is about to wake the database, which outdates the receiver's cached manifest.
+  bool takes_manifest = false;
 
-  WAKEDB_FIELDS(name)
+  WAKEDB_FIELDS(name, takes_manifest)
 };
 
 // What a node's disk has of the last database of a name.
@@ -25,8 +27,12 @@ struct CacheInventory {
   // Ascending fingerprints. They omit the layers that a fork reads in its source's file.
   std::vector<uint64_t> complete_layers;
   std::vector<uint64_t> partial_layers;
+  // Its cached manifest, encoded. Both are empty if it has none or was not asked for it.
+  std::string manifest;
+  std::string manifest_etag;
 
-  WAKEDB_FIELDS(database_id, local_version, complete_layers, partial_layers)
+  WAKEDB_FIELDS(database_id, local_version, complete_layers, partial_layers, manifest,
+                manifest_etag)
 };
 
 // The reply is the bytes, unverified, or empty after a miss.

@@ -23,6 +23,7 @@ class SourceChain final : public BlockSource {
     far_->BeginVisit(far_visit);
   }
   void WaitForLookup() override { near_->WaitForLookup(); }
+  std::optional<VersionedManifest> WaitForManifest() override { return near_->WaitForManifest(); }
   bool IsNear() override { return near_->IsNear(); }
   bool ReadLayer(const LayerInfo& layer, uint64_t fingerprint, ByteRange range, SourceReadKind kind,
                  BytesAcceptor accept_bytes) override {
@@ -121,7 +122,7 @@ Result<std::string> CacheService::SendRequest(const NodeInfo& target, const Cach
 }
 
 Result<std::string> CacheService::HandleRequest(const CacheLookup& lookup) {
-  return SerializeValue(server_.LookUpDatabase(lookup.name));
+  return SerializeValue(server_.LookUpDatabase(lookup));
 }
 
 Result<std::string> CacheService::HandleRequest(const CacheRead& read) {

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "storage/cache/disk_cache.h"
+#include "storage/manifest_cache.h"
 
 namespace wakedb {
 namespace {
@@ -18,8 +19,8 @@ std::shared_ptr<CachedDatabase> FindDatabase(const NodeContext& node, const Key&
 
 }  // namespace
 
-CacheInventory DiskServer::LookUpDatabase(const std::string& name) {
-  const auto database = FindDatabase(node_, name);
+CacheInventory DiskServer::LookUpDatabase(const CacheLookup& lookup) {
+  const auto database = FindDatabase(node_, lookup.name);
   if (!database) return {};
   const std::optional<std::vector<CachedDatabase::StoredLayer>> layers =
       database->ListStoredLayers();
@@ -28,6 +29,13 @@ CacheInventory DiskServer::LookUpDatabase(const std::string& name) {
   if (database->IsLocal()) inventory.local_version = database->GetSummary().snapshot_version;
   for (const auto& [fingerprint, is_complete] : *layers)
     (is_complete ? inventory.complete_layers : inventory.partial_layers).push_back(fingerprint);
+  ManifestCache& manifests = node_.storage.GetManifestCache();
+  const auto cached = lookup.takes_manifest ? manifests.FindManifest(lookup.name) : std::nullopt;
+  if (cached && !cached->manifest.owner) {
+    manifests.DropManifest(lookup.name);
+    inventory.manifest = EncodeObject(cached->manifest);
+    inventory.manifest_etag = cached->etag;
+  }
   return inventory;
 }
 

@@ -9,7 +9,7 @@ class DiskServer {
  public:
   explicit DiskServer(const NodeContext& node) : node_(node) {}
 
-  CacheInventory LookUpDatabase(const std::string& name);
+  CacheInventory LookUpDatabase(const CacheLookup& lookup);
   // Fails if the disk has the range and does not deliver it in time.
   Result<std::string> ReadRange(const CacheRead& request);
   void DropLayer(const CacheDamageReport& report);

@@ -50,6 +50,12 @@ class PeerSource final : public BlockSource, public std::enable_shared_from_this
     });
   }
 
+  std::optional<VersionedManifest> WaitForManifest() override {
+    WaitForLookup();
+    const std::lock_guard lock(mutex_);
+    return std::exchange(manifest_, std::nullopt);
+  }
+
   bool IsNear() override {
     const std::lock_guard lock(mutex_);
     return std::ranges::any_of(holders_, [](const Holder& holder) {
@@ -98,7 +104,9 @@ class PeerSource final : public BlockSource, public std::enable_shared_from_this
     if (visit_ && visit_->policy == DatabaseCachePolicy::kNever) return;
     for (CachePeer& peer : peers_.RankNodes(name_)) {
       if (!peer.is_callable || !peer.health->AdmitRequest()) continue;
-      SpawnFiber([self = shared_from_this(), peer = std::move(peer)] { self->AskPeer(peer); });
+      SpawnFiber([self = shared_from_this(), peer = std::move(peer), takes_manifest = !visit_] {
+        self->AskPeer(peer, takes_manifest);
+      });
       if (++pending_count_ == kMaxLookupCount) break;
     }
   }
@@ -120,13 +128,18 @@ class PeerSource final : public BlockSource, public std::enable_shared_from_this
     holder.is_near = holder.is_usable && IsNearlyComplete(stored_bytes, total_bytes);
   }
 
-  void AskPeer(const CachePeer& peer) {
+  void AskPeer(const CachePeer& peer, bool takes_manifest) {
     const TimePoint start_time = GetTime();
-    const auto reply =
-        SendCacheRequest(node_, *peer.node, CacheLookup{name_}, start_time + kLookupTimeout);
+    const auto reply = SendCacheRequest(node_, *peer.node, CacheLookup{name_, takes_manifest},
+                                        start_time + kLookupTimeout);
     auto inventory = DeserializeValue<CacheInventory>(reply.value_or(""), "cache inventory");
     peer.health->RecordRequest(start_time, 0, inventory.has_value());
     const std::lock_guard lock(mutex_);
+    if (inventory && !inventory->manifest.empty()) {
+      auto manifest = DecodeObject<Manifest>(std::exchange(inventory->manifest, {}), name_);
+      if (manifest && (!manifest_ || manifest->epoch > manifest_->manifest.epoch))
+        manifest_ = {*std::move(manifest), std::move(inventory->manifest_etag)};
+    }
     if (inventory && inventory->database_id != DatabaseId())
       EvaluateHolder(holders_.emplace_back(peer, *std::move(inventory)));
     --pending_count_;
@@ -218,6 +231,7 @@ class PeerSource final : public BlockSource, public std::enable_shared_from_this
   std::mutex mutex_;
   ConditionVariable answered_;
   std::optional<Visit> visit_;
+  std::optional<VersionedManifest> manifest_;
   std::optional<TimePoint> lookup_deadline_;
   size_t pending_count_ = 0;
   // In the order of their answers. Elements keep their address.

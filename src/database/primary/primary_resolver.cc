@@ -5,7 +5,9 @@
 #include "base/metrics.h"
 #include "database/common/failover_placement.h"
 #include "runtime/backoff.h"
+#include "storage/cache/disk_cache.h"
 #include "storage/manifest_cache.h"
+#include "storage/pack/wake_packs.h"
 #include "storage/relocation_record.h"
 #include "store/conditional_write_check.h"
 
@@ -35,6 +37,25 @@ Status CheckMayClaim(const NodeContext& node) {
   const std::string& node_id = node.GetLocalNode().id;
   if (!node.membership.IsReplaceable(node_id)) return node.clock.CheckLead();
   return MakeError(ErrorCode::kUnavailable, "node {} has resigned or is considered down", node_id);
+}
+
+bool IsClaimable(const NodeContext& node, const VersionedManifest& cached) {
+  const Manifest& manifest = cached.manifest;
+  return manifest.primary_region == node.GetLocalNode().region &&
+         &node.stores.GetStore(manifest.home_region) == &node.GetLocalStore() &&
+         manifest.IsLive() && !manifest.owner && !cached.etag.empty();
+}
+
+bool IsOnDisk(const NodeContext& node, const std::string& name) {
+  DiskCache* const disk = node.storage.GetDiskCache();
+  const std::shared_ptr<CachedDatabase> database = disk ? disk->FindDatabase(name) : nullptr;
+  return database && database->IsLocal();
+}
+
+void DropDeletedDatabase(const NodeContext& node, DatabaseId database_id) {
+  node.storage.DropCachedData(database_id);
+  if (DiskCache* const disk = node.storage.GetDiskCache())
+    std::ignore = disk->EraseDatabase(database_id, TimePoint::min());
 }
 
 // An owner learns of a move from a request or at its next flush. If no request reaches it, only a
@@ -117,10 +138,13 @@ Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name, 
   if (const auto stored =
           claim ? primaries_.GetRetainedClaims().FindManifest(*claim) : std::nullopt)
     return ResumeEpoch(claim, *stored, wake);
-  const std::optional<VersionedManifest> cached = TakeCachedManifest(name);
-  auto outcome = cached && requester != Requester::kAdministration
-                     ? WakeFromCachedManifest(name, requester, *cached, wake, resolution)
-                     : LookUpManifest(name, requester);
+  ManifestCache& manifests = node_.storage.GetManifestCache();
+  if (requester == Requester::kAdministration) manifests.DropManifest(name);
+  const bool may_be_cached = node_.options.wake_from_cached_manifest &&
+                             requester != Requester::kAdministration &&
+                             (node_.storage.GetDiskCache() || manifests.FindManifest(name));
+  auto outcome = may_be_cached ? WakeFromCachedManifest(name, requester, wake, resolution)
+                               : LookUpManifest(name, requester);
   if (auto* const location = std::get_if<PrimaryLocation>(&outcome)) return std::move(*location);
   const auto& [read_time, rounds, hinted_node, found] = std::get<ManifestLookup>(outcome);
   const TimePoint deadline = read_time + kResolutionTimeout;
@@ -151,7 +175,8 @@ Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name, 
 }
 
 PrimaryResolver::ManifestLookup PrimaryResolver::LookUpManifest(const std::string& name,
-                                                                Requester requester) {
+                                                                Requester requester,
+                                                                bool is_only_request) {
   static auto& manifest_seconds = RegisterWakePhase("manifest");
   ManifestLookup lookup;
   const auto accept_hint = [&](const LocationHint& hint) {
@@ -160,34 +185,36 @@ PrimaryResolver::ManifestLookup PrimaryResolver::LookUpManifest(const std::strin
       lookup.hinted_node = node_.membership.GetPlacement(hint.primary_region, name);
     return lookup.hinted_node != nullptr;
   };
-  lookup.found = catalog_.FindManifestOrHint(
-      name, accept_hint, {lookup.start_time + kResolutionTimeout}, &lookup.rounds);
+  const StoreContext context{.deadline = lookup.start_time + kResolutionTimeout,
+                             .round_request_count = is_only_request};
+  lookup.found = catalog_.FindManifestOrHint(name, accept_hint, context, &lookup.rounds);
   if (lookup.found && *lookup.found)
     manifest_seconds.Observe(ToSeconds(GetTime() - lookup.start_time));
   return lookup;
 }
 
-std::optional<VersionedManifest> PrimaryResolver::TakeCachedManifest(const std::string& name) {
-  if (!node_.options.wake_from_cached_manifest) return std::nullopt;
+std::optional<VersionedManifest> PrimaryResolver::TakeCachedManifest(const std::string& name,
+                                                                     const WakePreparation& wake) {
   ManifestCache& cache = node_.storage.GetManifestCache();
-  std::optional<VersionedManifest> cached = cache.FindManifest(name);
-  if (!cached) return std::nullopt;
-  cache.DropManifest(name);
-  const Manifest& manifest = cached->manifest;
-  const bool is_local = manifest.primary_region == node_.GetLocalNode().region &&
-                        &node_.stores.GetStore(manifest.home_region) == &node_.GetLocalStore();
-  if (!is_local || !manifest.IsLive() || manifest.owner || cached->etag.empty()) cached.reset();
-  return cached;
+  if (std::optional<VersionedManifest> cached = cache.FindManifest(name)) {
+    cache.DropManifest(name);
+    return cached;
+  }
+  // The admission starts the lookup of the peers.
+  if (const auto admission = wake.admission) admission->WaitForValue();
+  const std::shared_ptr<BlockSource> source = wake.packs ? wake.packs->GetSource() : nullptr;
+  return source ? source->WaitForManifest() : std::nullopt;
 }
 
 std::variant<PrimaryLocation, PrimaryResolver::ManifestLookup>
 PrimaryResolver::WakeFromCachedManifest(const std::string& name, Requester requester,
-                                        const VersionedManifest& cached,
                                         const std::shared_ptr<WakePreparation>& wake,
                                         Resolution& resolution) {
   static auto& verified_count = RegisterCachedWakeCounter("verified");
   static auto& outdated_count = RegisterCachedWakeCounter("outdated");
   struct Verification {
+    // Empty if the store has answered first.
+    Future<std::optional<VersionedManifest>> cached;
     // Null if the cached manifest has led to no local wake.
     Future<std::shared_ptr<Primary>> primary;
     Future<ManifestLookup> lookup;
@@ -195,18 +222,28 @@ PrimaryResolver::WakeFromCachedManifest(const std::string& name, Requester reque
   const auto verification = std::make_shared<Verification>();
   // The claim can verify the manifest first, so the lookup may outlive this call.
   SpawnFiber([this, name, requester, verification] {
-    ManifestLookup lookup = LookUpManifest(name, requester);
+    ManifestLookup lookup = LookUpManifest(name, requester, IsOnDisk(node_, name));
+    if (verification->cached.SetValue(std::nullopt)) verification->primary.SetValue(nullptr);
     if (const std::shared_ptr<Primary>& primary = *verification->primary.WaitForValue()) {
       std::optional<UniqueId> nonce;
       if (lookup.found && *lookup.found) nonce = (*lookup.found)->manifest.nonce;
       primary->VerifyCachedManifest(nonce, lookup.start_time);
+      // A peer that has missed a purge must not spread the database.
+      if (lookup.found.HasError(ErrorCode::kNotFound) ||
+          (nonce && (*lookup.found)->manifest.database_id != primary->GetId()))
+        DropDeletedDatabase(node_, primary->GetId());
     }
     verification->lookup.SetValue(std::move(lookup));
   });
-  // The GET is sent before the CPU time of the wake is spent.
-  YieldFiber();
-  Result<PrimaryLocation> location =
-      LocatePrimary(name, cached, wake, std::nullopt, GetTime() + kResolutionTimeout);
+  SpawnFiber([this, name, wake, verification] {
+    // The GET is sent before the CPU time of the wake is spent.
+    YieldFiber();
+    verification->cached.SetValue(TakeCachedManifest(name, *wake));
+  });
+  const std::optional<VersionedManifest>& cached = *verification->cached.WaitForValue();
+  Result<PrimaryLocation> location;
+  if (cached && IsClaimable(node_, *cached))
+    location = LocatePrimary(name, *cached, wake, std::nullopt, GetTime() + kResolutionTimeout);
   const std::shared_ptr<Primary> primary = location ? location->local_primary : nullptr;
   verification->primary.SetValue(primary);
   if (primary) {
@@ -214,7 +251,7 @@ PrimaryResolver::WakeFromCachedManifest(const std::string& name, Requester reque
     resolution.first_location.SetValue(location);
     const Status verified = primary->WaitForVerification(kNoDeadline);
     (verified ? verified_count : outdated_count).Increment();
-    if (verified && wake_handler_) wake_handler_(name, cached.manifest);
+    if (verified && wake_handler_) wake_handler_(name, cached->manifest);
     if (verified) return *std::move(location);
   }
   return std::move(*verification->lookup.WaitForValue());

@@ -104,13 +104,17 @@ class PrimaryResolver {
   Result<PrimaryLocation> RunResolution(const std::string& name, Requester requester,
                                         TimePoint arrival_time, WakeIntent intent,
                                         Resolution& resolution);
-  ManifestLookup LookUpManifest(const std::string& name, Requester requester);
-  // Removes the name's cached manifest, and returns it if this node could claim it.
-  std::optional<VersionedManifest> TakeCachedManifest(const std::string& name);
-  // C7. Returns the primary once it is verified, or else the lookup that has run meanwhile.
+  // With `is_only_request`, the wake fetches nothing else.
+  ManifestLookup LookUpManifest(const std::string& name, Requester requester,
+                                bool is_only_request = false);
+  // Removes the name's manifest from this node's cache or else from a peer's, and returns it.
+  std::optional<VersionedManifest> TakeCachedManifest(const std::string& name,
+                                                      const WakePreparation& wake);
+  // C7, if a cache answers before the store. Returns the primary once it is verified, or else the
+  // lookup that has run meanwhile.
   std::variant<PrimaryLocation, ManifestLookup> WakeFromCachedManifest(
-      const std::string& name, Requester requester, const VersionedManifest& cached,
-      const std::shared_ptr<WakePreparation>& wake, Resolution& resolution);
+      const std::string& name, Requester requester, const std::shared_ptr<WakePreparation>& wake,
+      Resolution& resolution);
   // If a local wake is likely, requests its admission and then its packs in the background, so that
   // both overlap the manifest read. Under overload it waits for the admission.
   Result<std::shared_ptr<WakePreparation>> PrepareWake(const std::string& name, Requester requester,

@@ -254,8 +254,10 @@ class Runahead::PassScheduler {
     const auto prefetch_pages = [&](std::span<const PageNumber> page_numbers) {
       connection.snapshot.PrefetchPages(page_numbers, prefetch_context);
       const uint32_t new_request_count = std::exchange(prefetch_context.request_count, 0);
-      context.request_count += new_request_count;
-      request_count.Increment(new_request_count);
+      const uint32_t store_request_count =
+          new_request_count - std::exchange(prefetch_context.local_request_count, 0);
+      context.request_count += store_request_count;
+      request_count.Increment(store_request_count);
       arrivals_->AddRequests(batch_, new_request_count);
       // Once its page has arrived, the statement waits for the pass alone.
       return new_request_count > 0 || !has_page_arrived_ || options.extends_window;

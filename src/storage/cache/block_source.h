@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "storage/database_cache_policy.h"
-#include "storage/stored_snapshot.h"
+#include "storage/manifest.h"
 #include "store/object_store.h"
 
 namespace wakedb {
@@ -43,6 +43,9 @@ class BlockSource {
   virtual void BeginVisit(const Visit& visit) = 0;
   // Suspends for a few milliseconds at most, until IsNear() is known.
   virtual void WaitForLookup() {}
+  // After that wait, returns the manifest with which the name last went to sleep on a peer. Like an
+  // entry of ManifestCache, it is only a hint.
+  virtual std::optional<VersionedManifest> WaitForManifest() { return std::nullopt; }
   // Whether kInline reads will find nearly all layers. Before BeginVisit() that is a guess.
   virtual bool IsNear() { return false; }
   // Calls `accept_bytes` if the source has the range, and returns whether that succeeded.

@@ -4,6 +4,7 @@
 
 #include "storage/cache/cache_metrics.h"
 #include "storage/cache/disk_cache.h"
+#include "storage/cache/index_bundle.h"
 #include "storage/layer_key.h"
 
 namespace wakedb {
@@ -12,6 +13,7 @@ namespace {
 constexpr Duration kLoadTimeout = 50ms;
 // After this long behind its database's other reads, a read is faster from the store.
 constexpr Duration kMaxReadQueueTime = 200ms;
+constexpr uint64_t kMinLargeReadBytes = 64 * kKiB;
 // Ranks a first visit below any hit of the last weeks, and the first visits by their age.
 constexpr double kFirstVisitHitCount = 0x1p-20;
 // A smaller change of rank is not worth writing the header.
@@ -65,8 +67,8 @@ void CachedDatabase::BeginVisit(std::string name, DatabaseCachePolicy policy, Ob
   std::vector<std::shared_ptr<CachedDatabase>> sources;
   absl::flat_hash_set<StorageId> storage_ids = {database_id_};
   for (const LayerInfo& layer : snapshot->layers) {
-    if (!is_pinned || !storage_ids.insert(layer.id.database_id).second) continue;
-    if (auto source = cache_->FindDatabase(layer.id.database_id)) sources.push_back(source);
+    if (!storage_ids.insert(layer.id.database_id).second) continue;
+    if (auto source = FindSource(layer.id.database_id, is_pinned)) sources.push_back(source);
   }
   const WallTime now = GetWallTime();
   bool is_outdated = false;
@@ -133,6 +135,12 @@ bool CachedDatabase::LoadHeader(TimePoint deadline) {
   return true;
 }
 
+std::shared_ptr<CachedDatabase> CachedDatabase::FindSource(StorageId storage_id,
+                                                           bool is_pinned) const {
+  const std::optional<CacheSummary> source = cache_->FindSummary(storage_id);
+  return source && (is_pinned || source->is_pinned) ? cache_->FindDatabase(storage_id) : nullptr;
+}
+
 std::shared_ptr<CachedDatabase> CachedDatabase::FindHolder(const CachedObjectInfo& layer) {
   const std::lock_guard lock(mutex_);
   for (const std::shared_ptr<CachedDatabase>& source : sources_) {
@@ -149,10 +157,11 @@ std::shared_ptr<CachedDatabase> CachedDatabase::LoadHolder(const CachedObjectInf
   RecordActivity();
   if (!WaitUntilLoaded()) return nullptr;
   std::unique_lock lock(mutex_);
-  if (summary_.is_pinned && layer.storage_id != database_id_ &&
+  if (layer.storage_id != database_id_ &&
       std::ranges::count(sources_, layer.storage_id, &CachedDatabase::GetId) == 0) {
+    const bool is_pinned = summary_.is_pinned;
     lock.unlock();
-    std::shared_ptr<CachedDatabase> source = cache_->FindDatabase(layer.storage_id);
+    std::shared_ptr<CachedDatabase> source = FindSource(layer.storage_id, is_pinned);
     lock.lock();
     if (source && std::ranges::count(sources_, source) == 0) sources_.push_back(std::move(source));
   }
@@ -217,8 +226,9 @@ bool CachedDatabase::ReadLayer(const LayerInfo& layer, uint64_t fingerprint, Byt
 
 bool CachedDatabase::ReadFromHolder(CachedDatabase& holder, uint64_t fingerprint, ByteRange range,
                                     absl::FunctionRef<bool(std::string)> accept_bytes) {
-  if (!read_permits_.AcquirePermit(GetTime() + kMaxReadQueueTime)) return false;
-  const absl::Cleanup release_permit = [&] { read_permits_.ReleasePermit(); };
+  Semaphore& permits = range.size < kMinLargeReadBytes ? small_read_permits_ : large_read_permits_;
+  if (!permits.AcquirePermit(GetTime() + kMaxReadQueueTime)) return false;
+  const absl::Cleanup release_permit = [&] { permits.ReleasePermit(); };
   return holder.ReadObject(fingerprint, range, accept_bytes);
 }
 
@@ -296,14 +306,19 @@ void CachedDatabase::QueueWrite(const CachedObjectInfo& info, uint64_t offset, S
   RecordActivity();
 }
 
-void CachedDatabase::KeepFetchedRange(const LayerInfo& layer, uint64_t fingerprint, uint64_t offset,
-                                      SharedBytes bytes) {
+void CachedDatabase::RecordMiss(uint64_t fingerprint) {
   GetDiskCacheMetrics().misses.Increment();
   if (const std::lock_guard lock(mutex_); store_ != nullptr && IsReturning()) {
     summary_.misses.AddValue(1, GetWallTime());
     ++miss_counts_[fingerprint];
     has_failed_copy_ = false;
   }
+  RecordActivity();
+}
+
+void CachedDatabase::KeepFetchedRange(const LayerInfo& layer, uint64_t fingerprint, uint64_t offset,
+                                      SharedBytes bytes) {
+  RecordMiss(fingerprint);
   QueueWrite({fingerprint, layer.size_bytes, layer.id.database_id}, offset, std::move(bytes));
 }
 
@@ -337,6 +352,45 @@ void CachedDatabase::KeepManifest(std::string bytes) {
   RecordActivity();
 }
 
+void CachedDatabase::BuildIndexBundle() {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<const StoredSnapshot> snapshot = snapshot_;
+  const uint64_t attempted_bundle = attempted_bundle_;
+  lock.unlock();
+  const auto bundle = snapshot && is_local_ ? IndexBundle::DescribeBundle(*snapshot) : std::nullopt;
+  if (!bundle || bundle->GetFingerprint() == attempted_bundle) return;
+  const CachedObjectInfo info{bundle->GetFingerprint(), bundle->GetInfo().size_bytes,
+                              bundle->GetInfo().id.database_id};
+  if (FindHolder(info)->file_.ContainsRange(info.fingerprint, {0, info.size_bytes})) return;
+  std::vector<std::tuple<std::shared_ptr<CachedDatabase>, uint64_t, ByteRange>> indexes;
+  for (const LayerInfo& layer : snapshot->layers) {
+    if (!bundle->ContainsLayer(layer)) continue;
+    const CachedObjectInfo layer_info = DescribeLayer(layer);
+    const ByteRange range{layer.size_bytes - layer.index_size_bytes, layer.index_size_bytes};
+    std::shared_ptr<CachedDatabase> holder = FindHolder(layer_info);
+    // The end of its copy starts another round.
+    if (!holder->file_.ContainsRange(layer_info.fingerprint, range)) return;
+    indexes.emplace_back(std::move(holder), layer_info.fingerprint, range);
+  }
+  lock.lock();
+  attempted_bundle_ = info.fingerprint;
+  lock.unlock();
+  std::string bytes;
+  // Each index has a checksum of its own, so a damaged one costs its reader another read.
+  for (const auto& [holder, fingerprint, range] : indexes) {
+    const std::optional<std::string> index = holder->file_.ReadRange(fingerprint, range);
+    if (!index) return;
+    bytes += *index;
+  }
+  bundle->AppendChecksum(bytes);
+  lock.lock();
+  // An erasure must not be followed by a write of what was read before it.
+  if (snapshot != snapshot_) return;
+  // The copies that have made it local have left the budget with a backlog.
+  cache_->GetWriteBudget().ChargeWrite(bytes.size());
+  file_.QueueWrite({info, 0, ShareBytes(std::move(bytes))});
+}
+
 void CachedDatabase::UpdateSummary() {
   std::unique_lock lock(mutex_);
   summary_.hits.AddValue(new_hit_count_.exchange(0), GetWallTime());
@@ -347,6 +401,8 @@ void CachedDatabase::UpdateSummary() {
   UpdateLocality(inventory);
   absl::flat_hash_set<uint64_t> fingerprints;
   for (const LayerState& layer : inventory.layers) fingerprints.insert(layer.fingerprint);
+  if (const auto bundle = IndexBundle::DescribeBundle(*snapshot))
+    fingerprints.insert(bundle->GetFingerprint());
   lock.lock();
   if (snapshot != snapshot_) return;
   fingerprints.insert(unlisted_layers_.begin(), unlisted_layers_.end());

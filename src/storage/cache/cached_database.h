@@ -69,6 +69,9 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
   // then copied if that rank allows it.
   void AcceptOffer(double hit_count);
 
+  // Counts a read of a query towards a copy of the layer.
+  void RecordMiss(uint64_t fingerprint);
+
   // These keep the bytes if the write budget and the database's rank allow it.
   // For a range that a query has had to fetch. It counts as a miss.
   void KeepFetchedRange(const LayerInfo& layer, uint64_t fingerprint, uint64_t offset,
@@ -100,6 +103,8 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
   // These return whether its own header is loaded. The second also loads its sources'.
   bool WaitUntilLoaded();
   bool WaitUntilAllLoaded();
+  // Queues a write of the IndexBundle if a local database lacks it. Suspends.
+  void BuildIndexBundle();
   // Applies the hits and snapshots since the last call.
   void UpdateSummary();
   // Suspends, and returns the size of the header that it wrote.
@@ -113,7 +118,9 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
   // Also forgets the database, and keeps nothing before the next BeginVisit(). Suspends.
   Status EraseDatabase(TimePoint deadline);
 
-  // Returns the source of a pinned fork, if that has the whole layer, and otherwise this object.
+  // A fork reads its source's file if either of them is pinned. Otherwise this returns null.
+  std::shared_ptr<CachedDatabase> FindSource(StorageId storage_id, bool is_pinned) const;
+  // Returns such a source if that has the whole layer, and otherwise this object.
   std::shared_ptr<CachedDatabase> FindHolder(const CachedObjectInfo& layer);
   // The same without a BeginVisit(). Suspends, and returns null if the disk does not answer.
   std::shared_ptr<CachedDatabase> LoadHolder(const CachedObjectInfo& layer);
@@ -132,7 +139,8 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
   DatabaseCacheFile file_;
   Semaphore load_permit_{1};
   // A scan must not queue so much on the disk that other reads time out.
-  Semaphore read_permits_{16};
+  Semaphore large_read_permits_{16};
+  Semaphore small_read_permits_{64};
   std::atomic<bool> is_local_;
   std::atomic<uint64_t> new_hit_count_ = 0;
   // Whether DiskCache has it in its queue.
@@ -149,11 +157,13 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
   // A header that was still loading then describes a removed file.
   bool is_erased_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_offered_ ABSL_GUARDED_BY(mutex_) = false;
-  // Of a pinned fork.
+  // Results of FindSource().
   std::vector<std::shared_ptr<CachedDatabase>> sources_ ABSL_GUARDED_BY(mutex_);
   bool keeps_first_visit_ ABSL_GUARDED_BY(mutex_) = false;
   // A copy is repeated only after another miss or snapshot.
   bool has_failed_copy_ ABSL_GUARDED_BY(mutex_) = false;
+  // The fingerprint of the last IndexBundle that it has tried to build.
+  uint64_t attempted_bundle_ ABSL_GUARDED_BY(mutex_) = 0;
   // These are by fingerprint.
   absl::flat_hash_map<uint64_t, uint32_t> miss_counts_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_set<uint64_t> unlisted_layers_ ABSL_GUARDED_BY(mutex_);

@@ -46,16 +46,21 @@ Result<std::shared_ptr<CacheFile>> DatabaseCacheFile::OpenFile(TimePoint deadlin
   return file;
 }
 
-void DatabaseCacheFile::RecordReadError(const Error& error) {
+void DatabaseCacheFile::RecordReadError(const Error& error, uint64_t generation) {
+  const std::lock_guard lock(mutex_);
+  if (error.code == ErrorCode::kNotFound && (is_removing_ || generation != generation_)) return;
   ReportCacheError(database_id_, error);
   if (error.code != ErrorCode::kTimeout && error.code != ErrorCode::kOverloaded) is_lost_ = true;
 }
 
 std::optional<CacheSummary> DatabaseCacheFile::LoadHeader(TimePoint deadline) {
   if (is_lost_) return std::nullopt;
+  std::unique_lock lock(mutex_);
+  const uint64_t generation = generation_;
+  lock.unlock();
   Result<CacheSummary> summary = ReadHeader(deadline);
   if (summary) return *std::move(summary);
-  RecordReadError(summary.error());
+  RecordReadError(summary.error(), generation);
   return std::nullopt;
 }
 
@@ -167,8 +172,10 @@ void DatabaseCacheFile::DropQueuedWrites() {
 
 std::optional<std::string> DatabaseCacheFile::ReadRange(uint64_t fingerprint, ByteRange range) {
   absl::InlinedVector<FileRange, 1> parts;
+  uint64_t generation = 0;
   {
     const std::lock_guard lock(mutex_);
+    generation = generation_;
     parts = extents_.LocateRange(fingerprint, range);
   }
   if (parts.empty() || is_lost_ || directory_.IsStalled()) return std::nullopt;
@@ -184,7 +191,7 @@ std::optional<std::string> DatabaseCacheFile::ReadRange(uint64_t fingerprint, By
   };
   Result<std::string> bytes = read_parts();
   if (bytes) return *std::move(bytes);
-  RecordReadError(bytes.error());
+  RecordReadError(bytes.error(), generation);
   return std::nullopt;
 }
 
@@ -313,8 +320,13 @@ Status DatabaseCacheFile::RemoveFile(TimePoint deadline) {
   if (!write_permit_.AcquirePermit(deadline))
     return MakeError(ErrorCode::kUnavailable, "a write to cache_dir has not finished");
   const absl::Cleanup release_permit = [&] { write_permit_.ReleasePermit(); };
-  if (exists_) RETURN_IF_ERROR(directory_.RemoveFile(database_id_.ToString()));
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  is_removing_ = true;
+  lock.unlock();
+  const Status removed = exists_ ? directory_.RemoveFile(database_id_.ToString()) : Status();
+  lock.lock();
+  is_removing_ = false;
+  RETURN_IF_ERROR(removed);
   ++generation_;
   file_.reset();
   extents_ = {};

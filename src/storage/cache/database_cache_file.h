@@ -90,7 +90,8 @@ class DatabaseCacheFile {
  private:
   Result<std::shared_ptr<CacheFile>> OpenFile(TimePoint deadline);
   Result<CacheSummary> ReadHeader(TimePoint deadline);
-  void RecordReadError(const Error& error);
+  // `generation` is that of the start of the read.
+  void RecordReadError(const Error& error, uint64_t generation);
   // Needs `write_permit_`.
   Status WriteParts(uint64_t offset, std::span<const std::string_view> parts);
 
@@ -106,6 +107,7 @@ class DatabaseCacheFile {
   std::weak_ptr<CacheFile> file_ ABSL_GUARDED_BY(mutex_);
   // Counts the removals, so that an operation that spans one changes nothing.
   uint64_t generation_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_removing_ ABSL_GUARDED_BY(mutex_) = false;
   ExtentMap extents_ ABSL_GUARDED_BY(mutex_);
   std::string manifest_ ABSL_GUARDED_BY(mutex_);
   uint64_t header_bytes_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -327,6 +327,7 @@ bool DiskCache::MaintainDatabase(const std::shared_ptr<CachedDatabase>& database
     }
   }
   database->UpdateSummary();
+  database->BuildIndexBundle();
   if (const Result<size_t> header_bytes = database->SaveChanges(); !header_bytes) {
     HandleWriteError(database_id, header_bytes.error());
   } else if (*header_bytes > 0) {
@@ -379,6 +380,7 @@ bool DiskCache::CopyLayer(CachedDatabase& database, const CachedDatabase::LayerC
   if (!reservation) return false;
   bool has_source_failed = false;
   const auto download_chunk = [&](ByteRange range) {
+    const WorkScope scope(WorkClass::kIdle);
     SleepUntil(write_budget_.ChargeWrite(range.size));
     while (GetRuntime().HasWakeBacklog()) SleepFor(kMaintenanceInterval);
     Result<std::string> bytes;

@@ -250,6 +250,7 @@ FetchRef FetchQueue::CreateFetch(const LayerHandle& layer, CachePolicy policy,
                           .tenant = reader_.GetDatabaseId().low};
   if (context.handle_completion) fetch->completion_handlers.push_back(context.handle_completion);
   ++context.request_count;
+  context.local_request_count += reader_.IsLocal();
   return fetch;
 }
 

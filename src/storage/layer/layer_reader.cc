@@ -69,11 +69,16 @@ LayerIndexRef LayerReader::FindIndex(const LayerInfo& layer, uint64_t fingerprin
   PackedBytes packed{.bytes = layer.inline_index};
   if (packed.bytes.empty() && packs_) packed = packs_->FindIndex(fingerprint);
   if (packed.bytes.empty()) return nullptr;
-  Result<LayerIndex> index = LayerIndex::DecodeIndex(layer, page_size, packed.bytes);
-  // A fetch then reads the original, and reports its errors.
-  if (!index) return nullptr;
-  if (packed.data) packs_->AddDecodedIndex(cache_.MakeIndexKey(fingerprint));
-  return CacheIndex(*std::move(index));
+  // After an error, a fetch reads the original and reports it.
+  LayerIndexRef index = DecodeIndex(layer, page_size, packed.bytes);
+  if (index && packed.data) packs_->AddDecodedIndex(cache_.MakeIndexKey(fingerprint));
+  return index;
+}
+
+LayerIndexRef LayerReader::DecodeIndex(const LayerInfo& layer, uint32_t page_size,
+                                       std::string_view bytes) const {
+  Result<LayerIndex> index = LayerIndex::DecodeIndex(layer, page_size, bytes);
+  return index ? CacheIndex(*std::move(index)) : nullptr;
 }
 
 LayerIndexRef LayerReader::CacheIndex(LayerIndex decoded) const {
@@ -100,6 +105,20 @@ LayerIndexRef LayerReader::ReadLocalIndex(const LayerHandle& layer) const {
   if (!ReadFromDisk(layer, layer.GetIndexRange(), make_acceptor(false)))
     ReadFromSource(layer, layer.GetIndexRange(), SourceReadKind::kInline, make_acceptor(true));
   return index;
+}
+
+bool LayerReader::ReadIndexBundle(const IndexBundle& bundle) const {
+  const auto accept_bundle = [&](std::string bytes) {
+    if (!bundle.HasValidChecksum(bytes)) return false;
+    cache_.InsertBlock(bundle.GetFingerprint(), 0, ShareBytes(std::move(bytes)),
+                       CacheRetention::kTransient);
+    return true;
+  };
+  const LayerInfo& info = bundle.GetInfo();
+  const ByteRange range{0, info.size_bytes};
+  return (disk_ && disk_->ReadLayer(info, bundle.GetFingerprint(), range, accept_bundle)) ||
+         (source_ && source_->ReadLayer(info, bundle.GetFingerprint(), range,
+                                        SourceReadKind::kInline, accept_bundle));
 }
 
 SharedBytes LayerReader::ReadIndexBytesFromDisk(const LayerHandle& layer) const {
@@ -139,7 +158,12 @@ bool LayerReader::ReadFromSource(const LayerHandle& layer, ByteRange range, Sour
   const auto accept_and_keep = [&](std::string fetched) {
     SharedBytes bytes = ShareBytes(std::move(fetched));
     if (const CachedCopyScope scope; !accept_bytes(bytes)) return false;
-    KeepOnDisk(layer, range, kind, std::move(bytes));
+    if (!source_->IsNear()) {
+      KeepOnDisk(layer, range, kind, std::move(bytes));
+    } else if (disk_ && kind != SourceReadKind::kBulk) {
+      // The peer serves the range as well next time, and a copy of the layer would replace it.
+      disk_->RecordMiss(layer.fingerprint);
+    }
     return true;
   };
   return source_ &&

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/cache/block_source.h"
+#include "storage/cache/index_bundle.h"
 #include "storage/layer/fetch.h"
 #include "storage/layer/layer_cache.h"
 #include "storage/usage.h"
@@ -31,10 +32,16 @@ class LayerReader {
   // Tries the cache, the manifest and the tree pack, and otherwise returns null. Never suspends.
   LayerIndexRef FindIndex(const LayerInfo& layer, uint64_t fingerprint, uint32_t page_size) const;
 
+  // Decodes and caches `bytes`. Returns null if they are damaged.
+  LayerIndexRef DecodeIndex(const LayerInfo& layer, uint32_t page_size,
+                            std::string_view bytes) const;
+
   // These read from this node's or a peer's disk in the caller's fiber, and return null after a
   // miss.
   LayerIndexRef ReadLocalIndex(const LayerHandle& layer) const;
   SharedBytes ReadLocalBlock(const LayerHandle& layer, uint32_t block_number) const;
+  // Puts the bundle into the cache, as block 0 of its fingerprint. Returns false after a miss.
+  bool ReadIndexBundle(const IndexBundle& bundle) const;
   // An index from this node's disk does not keep its encoded bytes. Returns null after a miss.
   SharedBytes ReadIndexBytesFromDisk(const LayerHandle& layer) const;
 

@@ -187,6 +187,7 @@ void LayerSet::PrefetchPages(std::span<const PageNumber> page_numbers, ReadConte
   if (unlocated_pages.empty()) return;
   // The caller sees the fetches of their indexes and blocks as one request.
   ++context.request_count;
+  context.local_request_count += state_->queue->GetReader().IsLocal();
   // The fiber can outlive the caller, so it must not copy `context.handle_wait`.
   SpawnFiber([state = state_, page_numbers = std::move(unlocated_pages),
               late_context = ReadContext{context.deadline, context.priority},

@@ -1,6 +1,7 @@
 #include "storage/layer/page_locator.h"
 
 #include "runtime/time_slicer.h"
+#include "storage/cached_copy_scope.h"
 #include "storage/layer_key.h"
 
 namespace wakedb {
@@ -52,6 +53,29 @@ OpenSnapshot::OpenSnapshot(std::shared_ptr<FetchQueue> fetch_queue, StoredSnapsh
       fingerprints(snapshot->layers.size()) {
   std::ranges::transform(snapshot->layers, fingerprints.begin(), ComputeLayerFingerprint,
                          &LayerInfo::id);
+}
+
+LayerIndexRef OpenSnapshot::FindIndex(size_t layer_index) const {
+  const LayerReader& reader = queue->GetReader();
+  const LayerInfo& layer = snapshot->layers[layer_index];
+  LayerIndexRef index = reader.FindIndex(layer, fingerprints[layer_index], snapshot->page_size);
+  if (index || !has_read_bundle || !bundle->ContainsLayer(layer)) return index;
+  const SharedBytes bytes = GetCache().FindBlock(bundle->GetFingerprint(), 0);
+  if (!bytes) return nullptr;
+  const CachedCopyScope scope;
+  return reader.DecodeIndex(layer, snapshot->page_size,
+                            SliceBytes(*bytes, bundle->LocateIndex(*snapshot, layer_index)));
+}
+
+bool OpenSnapshot::TryReadIndexBundle(size_t index_count) const {
+  if (!bundle || !queue->GetReader().IsLocal() ||
+      (index_read_count += index_count) < bundle->GetBreakEvenReadCount()) {
+    return false;
+  }
+  index_read_count = 0;
+  if (!queue->GetReader().ReadIndexBundle(*bundle)) return false;
+  has_read_bundle = true;
+  return true;
 }
 
 const LayerHandle& PageLocator::GetLayer(size_t layer_index) {
@@ -114,8 +138,11 @@ Status PageLocator::LoadMissingIndexes(PageNumber page_number, ReadContext& cont
   }
   FetchQueue& queue = *snapshot_.queue;
   if (queue.GetReader().GetDisk()) {
+    const bool has_bundle = snapshot_.TryReadIndexBundle(unloaded_layers_.size());
     std::ignore = RunConcurrently(unloaded_layers_.size(), kIndexesPerPrefetch, [&](size_t index) {
-      unloaded_layers_[index]->index = queue.GetReader().ReadLocalIndex(*unloaded_layers_[index]);
+      LayerHandle& layer = *unloaded_layers_[index];
+      if (has_bundle) layer.index = snapshot_.FindIndex(GetLayerIndex(layer));
+      if (!layer.index) layer.index = queue.GetReader().ReadLocalIndex(layer);
       return Status();
     });
   }

@@ -48,16 +48,20 @@ struct OpenSnapshot {
 
   const LayerCache& GetCache() const { return queue->GetReader().GetCache(); }
   // Returns null if the store would be needed.
-  LayerIndexRef FindIndex(size_t layer_index) const {
-    return queue->GetReader().FindIndex(snapshot->layers[layer_index], fingerprints[layer_index],
-                                        snapshot->page_size);
-  }
+  LayerIndexRef FindIndex(size_t layer_index) const;
+  // Call it before reading `index_count` indexes of a local database. It reads the IndexBundle
+  // instead if that is cheaper by now, and returns whether it has. Suspends.
+  bool TryReadIndexBundle(size_t index_count) const;
 
   const std::shared_ptr<FetchQueue> queue;
   const std::shared_ptr<const StoredSnapshot> snapshot;
   // One for each layer.
   std::vector<uint64_t> fingerprints;
   mutable PageLocationCache locations;
+  const std::optional<IndexBundle> bundle = IndexBundle::DescribeBundle(*snapshot);
+  // Since the last read of the bundle.
+  mutable std::atomic<size_t> index_read_count = 0;
+  mutable std::atomic<bool> has_read_bundle = false;
 };
 
 // Finds the newest layer that holds a page, and the page's block. It keeps the indexes that it has
