@@ -50,7 +50,7 @@ The target is a p99 of 150 ms at 417 wakes/s on 8 cores. The first row meets it 
 The slowest wakes of the first row are page loads (74 / 189) and first writes (76 / 169). Both start only after the manifest's GET, because a new node has no [cached manifest](one-round-wake.md). The lookup [now returns the peer's](#a-peers-manifest).
 
 The last row shows a cost of the 25 ms rule. The mean includes the reader's own wait for a CPU, so a starved node turns to the store, which takes more CPU, and does so without packs.
-Timing only the peer's part would avoid that.
+A read is now sent and timed by a fiber of the node's own class, which does not wait behind queries.
 
 ## A peer's manifest
 

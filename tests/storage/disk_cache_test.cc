@@ -56,6 +56,7 @@ class CachingNode {
     finished.WaitForValue();
   }
 
+  SimulatedProcess& GetProcess() { return *process_; }
   DiskCache& GetCache() { return *(*engine_)->GetDiskCache(); }
 
   std::shared_ptr<PageStore> OpenPages(StoredDatabase& database, DatabaseId id,
@@ -347,6 +348,30 @@ TEST(DiskCacheTest, BoundsItsWriteRate) {
       EXPECT_LE(node.disk->written_bytes, (ToSeconds(GetTime() - start_time) + 2) * 100 * kKiB);
     }
   });
+}
+
+TEST(DiskCacheTest, BusyWorkersKeepNoFirstVisitAndCopySlowly) {
+  for (const double utilization : {0.4, 0.6}) {
+    RunWithNode(kGiB, [&](CachingNode& node) {
+      const bool is_busy = utilization > 0.5;
+      StoredDatabase database;
+      database.store.latency = 1ms;
+      node.GetProcess().SetCpuUtilization(utilization);
+      SleepFor(3s);
+      node.VisitDatabase(database, 32);
+      EXPECT_EQ(node.disk->GetAllocatedBytes() == 0, is_busy);
+
+      node.RunInProcess(
+          [&] { node.OpenPages(database, database.id, DatabaseCachePolicy::kAlways); });
+      const uint64_t initial_bytes = node.disk->written_bytes;
+      while (node.disk->written_bytes < initial_bytes + 32 * kKiB) SleepFor(1ms);
+      SleepFor(100ms);
+      // A busy worker copies 4 MiB a second.
+      EXPECT_EQ(node.disk->GetAllocatedBytes() < 600 * kKiB, is_busy);
+      SleepFor(1s);
+      EXPECT_TRUE(node.IsLocal(database));
+    });
+  }
 }
 
 TEST(DiskCacheTest, PolicyAlwaysFillsWithoutAReadAndNeverRemovesTheFile) {

@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "database/balancing/load_projection.h"
+#include "runtime/utilization_meter.h"
 
 namespace wakedb {
 namespace {
@@ -39,17 +40,6 @@ struct DatabaseLoad {
 
 using TargetSelector = std::function<NodeRef(const std::string& name, double database_percent)>;
 
-Duration ReadTotalBusyTime() {
-  std::vector<Future<Duration>> busy_times(GetRuntime().GetSharedWorkerCount());
-  for (size_t index = 0; index < busy_times.size(); ++index) {
-    GetRuntime().SpawnFiber(
-        index, [&, index] { busy_times[index].SetValue(GetRuntime().ReadWorkerBusyTime()); });
-  }
-  Duration total{};
-  for (Future<Duration>& busy_time : busy_times) total += *busy_time.WaitForValue();
-  return total;
-}
-
 class LoadBalancer {
  public:
   LoadBalancer(const NodeContext& node, PrimaryManager& primaries,
@@ -84,12 +74,7 @@ class LoadBalancer {
   double MeasureUtilization() {
     static auto& utilization = RegisterGauge(
         "wakedb_worker_utilization", "Fraction of time that the workers ran or waited for a CPU.");
-    const Duration previous_busy_time = std::exchange(busy_time_, ReadTotalBusyTime());
-    const TimePoint previous_time = std::exchange(sample_time_, GetTime());
-    const double fraction = std::clamp(ToSeconds(busy_time_ - previous_busy_time) /
-                                           ToSeconds(sample_time_ - previous_time) /
-                                           GetRuntime().GetSharedWorkerCount(),
-                                       0.0, 1.0);
+    const double fraction = meter_.MeasureUtilization();
     utilization.Set(fraction);
     return 100 * fraction;
   }
@@ -208,8 +193,7 @@ class LoadBalancer {
   ReplicaManager& replicas_;
   ReadSpreader& read_spreader_;
 
-  Duration busy_time_ = ReadTotalBusyTime();
-  TimePoint sample_time_ = GetTime();
+  UtilizationMeter meter_;
   uint64_t overloaded_interval_count_ = 0;
   std::vector<DatabaseLoad> loads_;
   double total_cost_ = 0;

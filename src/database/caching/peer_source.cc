@@ -210,13 +210,18 @@ class PeerSource final : public BlockSource, public std::enable_shared_from_this
     while (bytes.size() < range.size) {
       const CacheRead request{holder.inventory.database_id, layer, range.offset + bytes.size(),
                               std::min(range.size - bytes.size(), CacheRead::kMaxBytes), is_bulk};
-      const TimePoint start_time = GetTime();
-      const Duration timeout =
-          is_bulk ? kBulkReadTimeout : SourceHealth::GetReadTimeout(request.size);
-      Result<std::string> part =
-          SendCacheRequest(node_, *holder.peer.node, request, start_time + timeout);
-      if (!is_bulk || !part)
-        holder.peer.health->RecordRequest(start_time, request.size, part.has_value());
+      // An untagged fiber does not wait behind queries. A node that counted that wait against the
+      // peer would turn to the store, which takes more CPU time, just when it has none.
+      Result<std::string> part = RunOnWorker(GetRuntime().GetWorkerIndex(), WorkTag(), [&] {
+        const TimePoint start_time = GetTime();
+        const Duration timeout =
+            is_bulk ? kBulkReadTimeout : SourceHealth::GetReadTimeout(request.size);
+        Result<std::string> reply =
+            SendCacheRequest(node_, *holder.peer.node, request, start_time + timeout);
+        if (!is_bulk || !reply)
+          holder.peer.health->RecordRequest(start_time, request.size, reply.has_value());
+        return reply;
+      });
       RETURN_IF_ERROR(part);
       if (part->size() != request.size) return std::string();
       bytes = bytes.empty() ? *std::move(part) : std::move(bytes) + *part;

@@ -80,8 +80,7 @@ void CachedDatabase::BeginVisit(std::string name, DatabaseCachePolicy policy, Ob
     if (summary_.first_use_time == WallTime() || summary_.first_use_time > now)
       summary_.first_use_time = now;
     summary_.hits.AddValue(IsReturning() ? 1 : kFirstVisitHitCount, now);
-    keeps_first_visit_ =
-        cache_->GetWriteBudget().HasSpareCapacity() && !GetRuntime().HasWakeBacklog();
+    keeps_first_visit_ = cache_->GetWriteBudget().HasSpareCapacity() && cache_->HasSpareCpu();
     store_ = &store;
     sources_.swap(sources);
     block_source_.swap(block_source);

@@ -4,6 +4,7 @@
 
 #include "runtime/backoff.h"
 #include "runtime/time_slicer.h"
+#include "runtime/utilization_meter.h"
 #include "storage/cache/cache_metrics.h"
 #include "storage/layer/layer_download.h"
 
@@ -31,6 +32,12 @@ constexpr size_t kMaxCopyCandidateCount = 256;
 constexpr Duration kCopyRequestTimeout = 60s;
 // A copy displaces only databases with under half its reads per byte, so two never alternate.
 constexpr CacheRank kCopyRankMargin = 1;
+
+// Above this, a few percent more load lengthen the queues and suppress hedges. Copies then get a
+// rate that takes under 1% of the workers' time (journal/disk-cache.md).
+constexpr double kMaxSpareUtilization = 0.5;
+constexpr double kUtilizationSmoothingFactor = 0.5;
+constexpr uint64_t kBusyBytesPerWorkerSecond = 4 * kMiB;
 
 // Temporary files may share the file system, and an SSD needs free space.
 uint64_t ComputeUsableBytes(uint64_t available_bytes) {
@@ -76,9 +83,14 @@ void DiskCache::StartCache() {
   const WorkTag tag{WorkClass::kBackground};
   SpawnFiberOnAnyWorker(
       [this, self = shared_from_this()] {
-        for (;; SleepFor(kMaintenanceInterval)) {
+        UtilizationMeter meter;
+        for (double utilization = 0;;) {
           MaintainScheduledDatabases();
           UpdateCapacity();
+          SleepFor(kMaintenanceInterval);
+          utilization =
+              std::lerp(utilization, meter.MeasureUtilization(), kUtilizationSmoothingFactor);
+          is_busy_ = utilization > kMaxSpareUtilization;
         }
       },
       tag);
@@ -373,6 +385,18 @@ void DiskCache::RunCopies() {
   }
 }
 
+void DiskCache::PaceCopy(uint64_t size_bytes) {
+  const auto busy_bytes_per_second = static_cast<int64_t>(
+      kBusyBytesPerWorkerSecond * GetRuntime().GetSharedWorkerCount() / copy_concurrency_);
+  const TimePoint busy_start_time =
+      GetTime() +
+      AddJitter(Duration(1s) * static_cast<int64_t>(size_bytes) / busy_bytes_per_second);
+  while (is_busy_ && GetTime() < busy_start_time)
+    SleepUntil(std::min(busy_start_time, GetTime() + kMaintenanceInterval));
+  SleepUntil(write_budget_.ChargeWrite(size_bytes));
+  while (GetRuntime().HasWakeBacklog()) SleepFor(kMaintenanceInterval);
+}
+
 bool DiskCache::CopyLayer(CachedDatabase& database, const CachedDatabase::LayerCopy& copy) {
   const LayerInfo& layer = copy.layer;
   const Reservation reservation = ReserveSpace(RoundUpToSector(layer.size_bytes),
@@ -380,9 +404,7 @@ bool DiskCache::CopyLayer(CachedDatabase& database, const CachedDatabase::LayerC
   if (!reservation) return false;
   bool has_source_failed = false;
   const auto download_chunk = [&](ByteRange range) {
-    const WorkScope scope(WorkClass::kIdle);
-    SleepUntil(write_budget_.ChargeWrite(range.size));
-    while (GetRuntime().HasWakeBacklog()) SleepFor(kMaintenanceInterval);
+    PaceCopy(range.size);
     Result<std::string> bytes;
     // Like the store's bytes, they are verified when they are read.
     const auto keep_bytes = [&](std::string fetched) {

@@ -49,6 +49,8 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
   // For CachedDatabase.
   CacheDirectory& GetDirectory() const { return *directory_; }
   bool IsRemote(const ObjectStore* store) const { return local_store_ && store != local_store_; }
+  // Whether optional writes would not delay queries.
+  bool HasSpareCpu() const { return !is_busy_ && !GetRuntime().HasWakeBacklog(); }
   WriteBudget& GetWriteBudget() { return write_budget_; }
   void ScheduleMaintenance(std::shared_ptr<CachedDatabase> database);
 
@@ -79,6 +81,8 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
   // A full queue drops its lowest candidate.
   void OfferCopy(CopyCandidate candidate);
   void RunCopies();
+  // Waits until the write budget and the workers allow a copy of `size_bytes`.
+  void PaceCopy(uint64_t size_bytes);
   bool CopyLayer(CachedDatabase& database, const CachedDatabase::LayerCopy& copy);
 
   const std::shared_ptr<CacheDirectory> directory_;
@@ -88,6 +92,8 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
   const ObjectStore* local_store_ = nullptr;
   WriteBudget write_budget_;
   std::atomic<bool> is_started_ = false;
+  // Whether the workers' recent utilization is high.
+  std::atomic<bool> is_busy_ = false;
   // Held from the selection of victims to their removal.
   FiberMutex eviction_mutex_;
   FiberMutex maintenance_mutex_;

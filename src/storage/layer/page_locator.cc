@@ -68,10 +68,9 @@ LayerIndexRef OpenSnapshot::FindIndex(size_t layer_index) const {
 }
 
 bool OpenSnapshot::TryReadIndexBundle(size_t index_count) const {
-  if (!bundle || !queue->GetReader().IsLocal() ||
-      (index_read_count += index_count) < bundle->GetBreakEvenReadCount()) {
-    return false;
-  }
+  if (!bundle || !queue->GetReader().IsLocal()) return false;
+  index_read_count += index_count;
+  if (index_read_count < bundle->GetBreakEvenReadCount()) return false;
   index_read_count = 0;
   if (!queue->GetReader().ReadIndexBundle(*bundle)) return false;
   has_read_bundle = true;
