@@ -35,6 +35,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [The cost of a wake on seven schemas](wake-cost.md)
 - [Wake packs](wake-pack.md)
 - [The order and deadline of wakes](wake-admission.md)
+- [Scheduling a wake storm, and hedging by CPU headroom](wake-scheduling.md)
 - [Page outlines](page-outlines.md)
 - [Predicting rows from an index's dividers, and counting rounds](row-prediction.md)
 - [Runahead](runahead.md)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "runtime/worker_load.h"
 
 namespace wakedb {
 namespace {
@@ -19,6 +20,8 @@ constexpr size_t kMarginDivisor = 8;
 constexpr size_t kMaxSpareCount = 128;
 // Connections for bulk requests and spare ones are opened up to this many times less often.
 constexpr int kBackgroundIntervalFactor = 5;
+// Their rate also follows the worker's CPU headroom, down to this share.
+constexpr double kMinBackgroundRateShare = 0.2;
 // Bulk requests get at least one in this many of the connections that waiters receive.
 constexpr size_t kBulkShareDivisor = 8;
 // A connect that takes this many times the mean is presumed stalled, and another one is started.
@@ -142,7 +145,11 @@ void ConnectionPool::RecordDemand(size_t connection_count) {
 size_t ConnectionPool::GetTargetSize() const {
   const size_t peak = std::ranges::max(peak_demands_);
   if (!options_.keeps_spare_connections || peak == 0 || is_closed_ || IsBudgetScarce()) return 0;
-  return peak + peak / kMarginDivisor + 1;
+  // The workers' peaks do not coincide. Spares for all of them would make the budget scarce, which
+  // closes every idle connection soon.
+  const size_t max_size =
+      options_.connection_budget->max_count / 3 * 2 / GetRuntime().GetSharedWorkerCount();
+  return std::min(peak + peak / kMarginDivisor + 1, max_size);
 }
 
 // A handshake takes 0.4 to 5 ms, depending on the library and on the system's TLS configuration.
@@ -202,7 +209,9 @@ TimePoint ConnectionPool::StartConnects() {
     if (!charge.IsGranted()) return now + kBudgetPollInterval;
     connect_refill_time_ = std::max(connect_refill_time_, now) + interval;
     next_background_connect_time_ =
-        now + std::max(kBackgroundIntervalFactor * min_interval, 2 * interval);
+        now + std::chrono::round<Duration>(
+                  std::max(kBackgroundIntervalFactor * min_interval, 2 * interval) /
+                  std::max(GetCpuHeadroom(), kMinBackgroundRateShare));
     GetRuntime().SpawnFiber(
         GetRuntime().GetWorkerIndex(),
         [self = shared_from_this(), charge = std::move(charge),

@@ -1,6 +1,7 @@
 #include "runtime/run_queue.h"
 
 #include <algorithm>
+#include <optional>
 
 namespace wakedb {
 namespace {
@@ -19,6 +20,9 @@ struct ClassPolicy {
   Duration admission_interval{};
   // Started work may run this far beyond the share of the class, which later admissions repay.
   Duration credit{};
+  // The credit applies only against a class that has had a backlog for this long. Other classes
+  // finish their work within their share, and have the later queries of the slowest wakes.
+  std::optional<Duration> credit_delay;
 
   Duration DivideByWeight(Duration duration) const {
     return std::chrono::duration_cast<Duration>(duration / weight);
@@ -33,11 +37,13 @@ constexpr std::array<ClassPolicy, kWorkClassCount> kPolicies{{
     {.weight = 5, .max_wait = 500ms, .max_overload_wait = 40ms, .credit = 20ms},
     {.weight = 16},
     {.weight = 8,
+     .turn_duration = 200us,
      .max_wait = 450ms,
      .max_overload_wait = 60ms,
      .overload_delay = 3s,
      .admission_interval = 2ms,
-     .credit = 20ms},
+     .credit = 20ms,
+     .credit_delay = 50ms},
     {.weight = 4, .turn_duration = 0ms},
     {.weight = 0.125, .turn_duration = 0ms},
 }};
@@ -131,7 +137,10 @@ bool RunQueue::QueueRunningFiber(Entry& entry, TimePoint now, TimePoint deadline
 }
 
 RunQueue::Entry* RunQueue::PopEntry(TimePoint now) {
-  const ClassState& previous = GetState(running_class_);
+  load_.UpdateUtilization(now);
+  ClassState& previous = GetState(running_class_);
+  previous.backlog_start_time =
+      previous.CanRun(now) ? std::min(previous.backlog_start_time, now) : kNoDeadline;
   const bool has_work = is_turn_on_credit_ ? !previous.ready_lanes.empty() : previous.CanRun(now);
   if ((now >= turn_end_time_ || !has_work) && !StartTurn(now)) return nullptr;
   ClassState& state = GetState(running_class_);
@@ -164,6 +173,7 @@ void RunQueue::ChargeTimeSlice(Duration duration) {
   duration = std::min(duration, kMaxCharge);
   GetState(running_class_).virtual_time += GetPolicy(running_class_).DivideByWeight(duration);
   GetState(running_class_).used_time += duration;
+  if (running_class_ != WorkClass::kIdle) load_.AddBusyTime(duration);
   for (Lane* lane : {&running_flow_->ready, &running_flow_->requests})
     lane->debt = std::min(lane->debt + duration, kMaxCharge);
   // Time slices that started requests are repaid in the rotation of requests alone.
@@ -276,6 +286,7 @@ bool RunQueue::StartTurn(TimePoint now) {
         state.virtual_time - policy.DivideByWeight(policy.credit) >= selected_time) {
       continue;
     }
+    if (policy.credit_delay && now - *policy.credit_delay < selected->backlog_start_time) continue;
     running_class_ = work_class;
     is_turn_on_credit_ = true;
   }

@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "runtime/work_tag.h"
+#include "runtime/worker_load.h"
 
 namespace wakedb {
 
@@ -70,6 +71,8 @@ class RunQueue {
   bool HasSteadyReads(TimePoint now) const { return now < steady_reads_end_time_.load(); }
   // Whether a recently started wake had to wait long for its admission.
   bool HasWakeBacklog(TimePoint now) const { return now < wake_backlog_end_time_; }
+  // It excludes WorkClass::kIdle.
+  const WorkerLoad& GetLoad() const { return load_; }
 
  private:
   // A FIFO queue in a deficit round-robin. It is in its class's rotation while it has entries.
@@ -103,6 +106,8 @@ class RunQueue {
     Duration used_time{};
     Duration mean_request_time{};
     bool has_just_admitted = false;
+    // Since then it has had more work after each time slice. Otherwise it is kNoDeadline.
+    TimePoint backlog_start_time = kNoDeadline;
 
     bool CanAdmit(TimePoint now) const { return !requests.empty() && now >= next_admission_time; }
     bool CanRun(TimePoint now) const { return !ready_lanes.empty() || CanAdmit(now); }
@@ -137,6 +142,7 @@ class RunQueue {
   // Since the last sweep.
   size_t read_count_ = 0;
   std::atomic<TimePoint> steady_reads_end_time_ = TimePoint::min();
+  WorkerLoad load_;
 };
 
 }  // namespace wakedb

@@ -148,9 +148,7 @@ Congestion AttemptLimiter::GetRecentCongestion(size_t partition_index) {
   if (bucket_pool_.WasRecentlyOverrun(now) ||
       partition_pools_[partition_index].WasRecentlyOverrun(now))
     return Congestion::kThrottling;
-  if (window_.WasRecentlyCongested(now)) return Congestion::kLink;
-  return window_.WereWorkersSaturated(now) || GetRuntime().HasWakeBacklog() ? Congestion::kWorkers
-                                                                            : Congestion::kNone;
+  return window_.WasRecentlyCongested(now) ? Congestion::kLink : Congestion::kNone;
 }
 
 bool AttemptLimiter::IsOverloaded() {

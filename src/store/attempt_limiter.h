@@ -13,7 +13,7 @@
 
 namespace wakedb {
 
-enum class Congestion : uint8_t { kNone, kWorkers, kLink, kThrottling };
+enum class Congestion : uint8_t { kNone, kLink, kThrottling };
 
 struct AttemptPermit {
   StorePriority priority;

@@ -26,9 +26,6 @@ constexpr double kConclusiveDecreaseFactor = 2.5;
 // That wait is subtracted from the latency, up to a limit that keeps attempts from timing out.
 constexpr double kSchedulingDelaysPerAttempt = 4;
 constexpr Duration kMaxWorkerDelay = 200ms;
-// Above this, an early hedge costs more time on the workers than it saves in the store.
-constexpr Duration kSaturatedWorkerDelay = 12ms;
-constexpr Duration kSaturationDuration = 500ms;
 // With this little in flight and no complete interval for this long, the state is outdated.
 constexpr size_t kMaxIdleBytes = 256 * kKiB;
 constexpr Duration kMinIdleDuration = 1s;
@@ -53,7 +50,6 @@ void CongestionWindow::RecordSample(TimePoint now, const Sample& sample, size_t 
   const Duration worker_delay = std::min(
       kMaxWorkerDelay,
       ScaleDuration(scheduling_delay_sum_, kSchedulingDelaysPerAttempt / latencies_.size()));
-  if (worker_delay > kSaturatedWorkerDelay) saturation_end_time_ = now + kSaturationDuration;
   // The estimate must not lower the baseline.
   const Duration store_latency = std::max(*median - worker_delay, std::min(*median, baseline_));
   UpdateWindow(now, std::max<Duration>(store_latency, 1us), start_bytes_sum_ / latencies_.size(),

@@ -34,10 +34,8 @@ class CongestionWindow {
   Duration GetTargetLatency() const;
   size_t GetWindowBytes() const { return static_cast<size_t>(window_bytes_); }
 
-  // Whether the link, or the workers, were saturated so recently that optional load should stay
-  // off.
+  // Whether the link was saturated so recently that optional load should stay off.
   bool WasRecentlyCongested(TimePoint now) const { return recovery_timer_.IsRecovering(now); }
-  bool WereWorkersSaturated(TimePoint now) const { return now < saturation_end_time_; }
 
   // Call it before an attempt starts. After an idle period, the store's latency is measured anew.
   void RestartIfIdle(TimePoint now, size_t in_flight_bytes);
@@ -59,7 +57,6 @@ class CongestionWindow {
     Duration median_latency{};
   } peak_;
   RecoveryTimer recovery_timer_;
-  TimePoint saturation_end_time_;
 
   // Of the current interval.
   TimePoint interval_end_time_;

@@ -75,10 +75,9 @@ std::array<std::vector<double>, kHedgeScheduleCount> BuildSchedules(
 
 }  // namespace
 
-size_t CountRepeatedHedges(size_t request_count, size_t previous_round_count) {
-  if (request_count == 0) return 0;
+double CountImmediateHedges(size_t request_count, size_t previous_round_count) {
   const size_t count = std::min(kMinImmediateCount + 2 * previous_round_count, kMaxImmediateCount);
-  return std::max(1L, std::lround(count * std::pow(request_count, kRoundWidthExponent))) - 1;
+  return std::max(1.0, count * std::pow(request_count, kRoundWidthExponent));
 }
 
 HedgePolicy::HedgePolicy(const std::vector<double>& early_quantiles,

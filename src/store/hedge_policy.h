@@ -23,10 +23,10 @@ inline constexpr size_t kHedgeScheduleCount = 5;
 
 using HedgeDelays = boost::container::small_vector<Duration, 8>;
 
-// How often to repeat the immediate hedge of each of the `request_count` parallel GETs of a round.
-// The count is highest in narrow rounds, which gain most per attempt, and in late rounds, which
-// only the slowest wakes have (journal/hedges-by-round.md). A `request_count` of 0 means no round.
-size_t CountRepeatedHedges(size_t request_count, size_t previous_round_count);
+// How many immediate hedges each of the `request_count` parallel GETs of a round is worth. It is at
+// least 1, and highest in narrow rounds, which gain most per attempt, and in late rounds, which
+// only the slowest wakes have (journal/hedges-by-round.md).
+double CountImmediateHedges(size_t request_count, size_t previous_round_count);
 
 // Decides when requests of one operation are hedged, from the recent latency of attempts of
 // similar size. A `size_bytes` of nullopt means unknown. Thread-safe.

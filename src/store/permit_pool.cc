@@ -7,6 +7,8 @@ using enum StorePriority;
 
 // With a small limit, this many waiting tenants are ordinary variance and not overload.
 constexpr size_t kMinWaitingTenantLimit = 8;
+// Hedges leave half of the permits to first attempts, up to this many.
+constexpr size_t kMaxUnhedgedPermitCount = 512;
 
 }  // namespace
 
@@ -43,7 +45,8 @@ bool PermitPool::IsOverloaded() const {
 
 bool PermitPool::HasHedgeCapacity(StorePriority priority) const {
   if (limit_.IsOverrun() || !HasCapacity(priority)) return false;
-  return priority == kCommit || limited_attempts_.count < limit_.GetLimit() / 2;
+  const size_t reserved_count = std::min(limit_.GetLimit() / 2, kMaxUnhedgedPermitCount);
+  return priority == kCommit || limited_attempts_.count + reserved_count < limit_.GetLimit();
 }
 
 void PermitPool::AddAttempt(StorePriority priority, size_t size_bytes) {

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <cmath>
 #include <functional>
 #include <memory>
 #include <vector>
 
 #include "runtime/sync.h"
+#include "runtime/worker_load.h"
 #include "store/attempt_limiter.h"
 #include "store/hedge_policy.h"
 #include "store/scale_duration.h"
@@ -27,8 +29,9 @@ struct StoreRequestPlan {
   // Null if the operation must not be hedged.
   HedgePolicy* hedge_policy = nullptr;
   HedgeSchedule hedge_schedule = HedgeSchedule::kEarly;
-  // As in HedgePolicy::PlanHedges(), while nothing is congested.
-  size_t repeated_hedge_count = 0;
+  // How many times the schedule's immediate hedge is sent with full CPU headroom. A count that is
+  // reduced to 0 leaves only a hedge for stragglers. If unset, the schedule needs no headroom.
+  std::optional<double> immediate_hedge_count;
   // For a GET: a result of this size cancels the other attempts.
   size_t min_cancelled_bytes = SIZE_MAX;
   AttemptLimiter* limiter = nullptr;
@@ -75,9 +78,9 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   static constexpr double kMinBytesPerSecond = 5e6;
   static constexpr Duration kMinHedgePostponement = 5ms;
   static constexpr Duration kMinRefusedHedgeDelay = 100ms;
-  // Requests with this many repeated hedges are few and small, and decide the slowest wakes. They
-  // keep half of them while the workers or the link are busy.
-  static constexpr size_t kMinRetainedRepeatCount = 3;
+  // Requests with this many immediate hedges are few and small, and decide the slowest wakes. They
+  // keep half of them while the link is busy.
+  static constexpr double kMinRetainedHedgeCount = 3.5;
   // A GET of this size is hedged by the time to its first byte, and stores only one body at a time.
   static constexpr uint64_t kMinLargeBodyBytes = 128 * kKiB;
 
@@ -120,20 +123,21 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
 
   HedgeDelays PlanHedges(const AttemptPermit& permit) const {
     if (!plan_.hedge_policy) return {};
-    const auto plan_hedges = [&](HedgeSchedule schedule, size_t repeat_count = 0) {
-      return plan_.hedge_policy->PlanHedges(plan_.size_bytes, schedule, repeat_count);
-    };
     using enum Congestion;
     const Congestion congestion =
         IsCommit() ? kNone : plan_.limiter->GetRecentCongestion(permit.partition_index);
-    if (congestion == kNone) return plan_hedges(plan_.hedge_schedule, plan_.repeated_hedge_count);
-    if (congestion != kThrottling && plan_.repeated_hedge_count >= kMinRetainedRepeatCount)
-      return plan_hedges(plan_.hedge_schedule, plan_.repeated_hedge_count / 2);
-    if (congestion == kWorkers && !plan_.context.is_in_wide_round && !IsLargeGet())
-      return plan_hedges(plan_.hedge_schedule);
-    HedgeDelays delays = plan_hedges(HedgeSchedule::kCongested);
+    double count = plan_.immediate_hedge_count.value_or(1);
+    if (congestion != kNone)
+      count = congestion == kLink && count >= kMinRetainedHedgeCount ? count / 2 : 0;
+    if (plan_.immediate_hedge_count && !IsCommit()) count *= GetCpuHeadroom();
+    if (const size_t rounded_count = std::lround(count); rounded_count > 0) {
+      return plan_.hedge_policy->PlanHedges(plan_.size_bytes, plan_.hedge_schedule,
+                                            rounded_count - 1);
+    }
+    HedgeDelays delays =
+        plan_.hedge_policy->PlanHedges(plan_.size_bytes, HedgeSchedule::kCongested);
     // Duplicates of large bodies are what fills a link, so only their stalls are hedged.
-    for (Duration& delay : delays) delay *= congestion != kWorkers && IsLargeGet() ? 2 : 1;
+    for (Duration& delay : delays) delay *= congestion != kNone && IsLargeGet() ? 2 : 1;
     return delays;
   }
 

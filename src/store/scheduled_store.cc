@@ -67,10 +67,13 @@ class ScheduledStore final : public ObjectStore,
   Result<StoredObject> GetObject(const std::string& key, std::optional<ByteRange> range,
                                  const StoreContext& context) override {
     const HedgeSchedule hedge_schedule = SelectHedgeSchedule(range, context);
-    const size_t repeated_hedge_count =
-        hedge_schedule == HedgeSchedule::kCostly && range && range->size <= kMaxRepeatedGetBytes
-            ? CountRepeatedHedges(context.round_request_count, context.previous_round_count)
-            : 0;
+    std::optional<double> immediate_hedge_count;
+    if (hedge_schedule == HedgeSchedule::kCostly && range && range->size <= kMaxRepeatedGetBytes) {
+      immediate_hedge_count =
+          CountImmediateHedges(context.round_request_count, context.previous_round_count);
+    } else if (context.is_in_wide_round || (range && range->size > kMaxRepeatedGetBytes)) {
+      immediate_hedge_count = 1;
+    }
     Result<StoredObject> object =
         ExecutePlan<StoredObject>({.operation = StoreOperation::kGet,
                                    .key = key,
@@ -79,7 +82,7 @@ class ScheduledStore final : public ObjectStore,
                                    .send_attempt = BindBackend(&ObjectStore::GetObject, range),
                                    .hedge_policy = &get_hedge_policy_,
                                    .hedge_schedule = hedge_schedule,
-                                   .repeated_hedge_count = repeated_hedge_count,
+                                   .immediate_hedge_count = immediate_hedge_count,
                                    .min_cancelled_bytes = min_cancelled_get_bytes_});
     if (object && IsLargeGet(range) && hedge_schedule != HedgeSchedule::kLate &&
         context.priority < StorePriority::kFlush)

@@ -20,8 +20,9 @@ struct StoreSchedulerOptions {
   bool hedge_requests = true;
   // Ascending. A request sends one more attempt each time its age passes one of these quantiles of
   // recent latency; 0 means immediately. A hedge at quantile q adds at most 1 - q attempts per
-  // request, apart from CountRepeatedHedges(). The default gives the lowest wake latency, and falls
-  // back to {0.9} under congestion or throttling. journal/hedging.md compares latency and cost.
+  // request, apart from CountImmediateHedges(). The default gives the lowest wake latency, and
+  // falls back to {0.9} under congestion or throttling. journal/hedging.md compares latency and
+  // cost.
   std::vector<double> get_hedge_quantiles = {0, 0.5};
   // Replaces them for steady-state and bulk reads (StoreContext): 1.1 attempts per GET.
   std::vector<double> steady_get_hedge_quantiles = {0.9, 0.99};

@@ -89,6 +89,39 @@ TEST(Fairness, ManyDatabasesThatEachStayWithinTheirBurstAreIsolated) {
   }
 }
 
+TEST(Fairness, ProgramsThatMostlyWaitForPagesAreNotIsolated) {
+  const auto& restart_count =
+      RegisterCounter("wakedb_isolated_programs_total", "", {{"event", "restarted"}});
+  constexpr size_t kDatabaseCount = 30;
+  const std::string create_sql = "CREATE TABLE blobs AS SELECT randomblob(20000) AS value";
+  TestClusterOptions options{.nodes_per_region = 1};
+  options.store_profile = "s3-slow";
+  options.database.sql.runahead = false;  // Its passes would also run the series.
+  StorageOptions& storage = options.database.storage;
+  storage.working_set_pack_bytes = storage.tree_pack_bytes = 0;
+  storage.read_ahead = false;
+  RunWithCluster(options, [&](TestCluster& cluster) {
+    ASSERT_OK(RunConcurrently(kDatabaseCount, kDatabaseCount, [&](size_t index) -> Status {
+      const std::string name = std::to_string(index);
+      RETURN_IF_ERROR(cluster.CallAdministration("us-0", &Administration::CreateDatabase, name,
+                                                 DatabaseSettings{}));
+      RETURN_IF_ERROR(TestCluster::Client(cluster, "us-0", name).ExecuteSql({create_sql}));
+      return cluster.CallAdministration("us-0", &Administration::SleepDatabase, name,
+                                        CacheDrop::kMemory);
+    }));
+    SleepFor(10s);
+    const double initial_count = restart_count.Value();
+    ASSERT_OK(RunConcurrently(kDatabaseCount, kDatabaseCount, [&](size_t index) -> Status {
+      TestCluster::Client client(cluster, "us-0", std::to_string(index));
+      ASSIGN_OR_RETURN(const QueryResult result,
+                       client.ExecuteSql({"SELECT value FROM blobs", kCountSeries}));
+      EXPECT_GT(result.response.timing.page_wait_time, 50ms);
+      return {};
+    }));
+    EXPECT_EQ(restart_count.Value(), initial_count);
+  });
+}
+
 TEST(Fairness, SaturatedNodeKeepsCommittingAndIsNotTakenOver) {
   RunWithCluster({.nodes_per_region = 2}, [](TestCluster& cluster) {
     const std::string owner = cluster.CreateItemsDatabase("us-0").value().response.node_id;

@@ -88,6 +88,14 @@ TEST_F(ConnectionPoolTest, KeepsConnectionsForARecentBurstAndNoneWhenIdle) {
   });
 }
 
+TEST_F(ConnectionPoolTest, SpareConnectionsDoNotMakeTheBudgetScarce) {
+  options_.connection_budget->max_count = 120;
+  RunWithClient([&] {
+    for (int index = 0; index < 5; ++index, SleepFor(1s)) SendRequests(85);
+    EXPECT_LE(tls_->handshake_count, 90);
+  });
+}
+
 TEST_F(ConnectionPoolTest, ReplacesFewConnectionsAfterALargeBurst) {
   RunWithClient([&] {
     SendRequests(1000);

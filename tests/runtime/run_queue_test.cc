@@ -160,6 +160,33 @@ TEST_F(RunQueueTest, StartedCommitsRunAheadOfTheirShareOnlyBriefly) {
   EXPECT_NEAR(used_seconds_[1] / used_seconds_[2], 16.0 / 5, 0.1);
 }
 
+TEST_F(RunQueueTest, StartedWakesRunAheadOnlyOfAClassWithABacklog) {
+  AddReady(kWake, 2);
+  RunFor(1s);
+  AddReady(kRead, 1);
+  RunFor(1ms);
+  EXPECT_GT(used_seconds_[1], 0.0007);
+  RunFor(44ms);
+  EXPECT_NEAR(used_seconds_[1], 0.030, 0.002);
+  RunFor(6ms);
+  used_seconds_.clear();
+  RunFor(15ms);
+  EXPECT_EQ(used_seconds_[1], 0);
+}
+
+TEST_F(RunQueueTest, HeadroomFollowsTheRecentWorkOutsideTheIdleClass) {
+  AddReady(kIdle, 1);
+  RunFor(2s);
+  EXPECT_EQ(GetCpuHeadroom(), 1);
+  AddReady(kWake, 2);
+  RunFor(80ms);
+  EXPECT_EQ(GetCpuHeadroom(), 1);
+  RunFor(2s);
+  EXPECT_LT(GetCpuHeadroom(), 0.1);
+  queue_.PopEntry(now_ + 1s);
+  EXPECT_EQ(GetCpuHeadroom(), 1);
+}
+
 TEST_F(RunQueueTest, StartedCommitsDoNotRunAheadOfTheNodeClass) {
   AddReady(kNode, 1);
   AddReady(kCommit, 2);

@@ -143,7 +143,7 @@ TEST_F(AttemptLimiterTest, WindowGrowsAgainIfOnlyLargeTransfersShowSpareCapacity
   });
 }
 
-TEST(CongestionWindowTest, BusyWorkersStopEarlyHedgesButOnlyTheLinkShrinksTheWindow) {
+TEST(CongestionWindowTest, BusyLinkShrinksTheWindowAndBusyWorkersDoNot) {
   for (const Duration scheduling_delay : {0ms, 20ms}) {
     CongestionWindow window(40ms);
     TimePoint now(1s);
@@ -155,7 +155,6 @@ TEST(CongestionWindowTest, BusyWorkersStopEarlyHedgesButOnlyTheLinkShrinksTheWin
     EXPECT_FALSE(window.WasRecentlyCongested(now));
     record_samples(100ms, scheduling_delay);
     EXPECT_EQ(window.WasRecentlyCongested(now), scheduling_delay == 0ms);
-    EXPECT_EQ(window.WereWorkersSaturated(now), scheduling_delay > 0ms);
     EXPECT_EQ(window.GetWindowBytes() < 20 * kMiB, scheduling_delay == 0ms);
   }
 }

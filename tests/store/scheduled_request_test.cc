@@ -1,3 +1,4 @@
+#include "runtime/worker_load.h"
 #include "tests/store/store_test_support.h"
 #include "tests/support/forwarding_store.h"
 
@@ -193,6 +194,36 @@ TEST(HedgingTest, NarrowAndLateRoundsSendMoreAttempts) {
                                              .previous_round_count = previous_count}),
                 expected_count, 0.075)
         << request_count << " requests after " << int{previous_count} << " rounds";
+  }
+}
+
+TEST(HedgingTest, BusyWorkerDropsTheHedgesOfWideRoundsFirst) {
+  const auto measure_attempts = [](Duration busy_time, uint16_t request_count) {
+    double attempt_count = 0;
+    RunWithStores([&](MemoryStore& bucket, ObjectStore& store) {
+      constexpr uint64_t kGetCount = 400;
+      ASSERT_OK(PutText(store, "key", std::string(2 * kGetCount, 'x')));
+      bucket.SetProfile("s3");
+      for (uint64_t offset = 0; offset < 2 * kGetCount; ++offset) {
+        if (offset == kGetCount) attempt_count -= bucket.GetStatistics().get_count;
+        // Until this fiber suspends, it has the headroom of `load`.
+        WorkerLoad load;
+        load.AddBusyTime(busy_time);
+        load.UpdateUtilization(TimePoint(100s));
+        ASSERT_OK(store.GetObject("key", ByteRange{offset, 1},
+                                  {.deadline = GetTime() + 60s,
+                                   .round_request_count = request_count,
+                                   .previous_round_count = 6}));
+      }
+      attempt_count = (attempt_count + bucket.GetStatistics().get_count) / kGetCount;
+    });
+    return attempt_count;
+  };
+  const std::tuple<Duration, uint16_t, double> cases[] = {
+      {60s, 1, 9}, {60s, 100, 2}, {87s, 1, 4}, {87s, 100, 1.1}, {100s, 1, 1.1}};
+  for (const auto& [busy_time, request_count, expected_count] : cases) {
+    EXPECT_NEAR(measure_attempts(busy_time, request_count), expected_count, 0.1)
+        << request_count << " requests at a utilization of " << busy_time / 1s << "%";
   }
 }
 

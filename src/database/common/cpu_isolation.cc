@@ -18,6 +18,9 @@ constexpr Duration kLongProgramCpuTime = 8ms;
 // the time to exhaust its own budget.
 constexpr Duration kHeavyProgramCpuTime = 16ms;
 constexpr Duration kMinIsolationDuration = 500ms;
+// A program that mostly waits for pages is not long, although its passes and requests add up. So
+// both limits rise by half of that wait, up to this (journal/wake-scheduling.md).
+constexpr Duration kMaxPageWaitAllowance = 48ms;
 
 bool IsOnLowPriorityWorker() {
   Runtime& runtime = GetRuntime();
@@ -124,13 +127,15 @@ class CpuIsolation::MeteredHost final : public TransactionHost {
     if (cpu_time <= charged_cpu_time_) return;
     const Duration charge = cpu_time - std::exchange(charged_cpu_time_, cpu_time);
     total_charge_ += charge;
-    const bool is_long = total_charge_ >= kLongProgramCpuTime;
+    const Duration excess_charge =
+        total_charge_ - std::min(context_.read_context.wait_time / 2, kMaxPageWaitAllowance);
+    const bool is_long = excess_charge >= kLongProgramCpuTime;
     if (is_long) current_work_tag.work_class = WorkClass::kBackground;
     if (!isolation_.options_.isolate_tenants) return;
     isolation_.budget_.ChargeCpuTime(charge);
     const bool is_isolated = placement_ == Placement::kIsolated;
     if (is_long && !is_isolated) isolation_.node_budget_.ChargeCpuTime(charge);
-    if (total_charge_ >= kHeavyProgramCpuTime &&
+    if (excess_charge >= kHeavyProgramCpuTime &&
         (is_isolated || isolation_.node_budget_.IsExhausted()))
       isolation_.budget_.ExhaustUntil(GetTime() + kMinIsolationDuration);
   }

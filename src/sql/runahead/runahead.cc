@@ -3,10 +3,12 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "base/metrics.h"
 #include "runtime/sync.h"
+#include "runtime/worker_load.h"
 #include "sql/runahead/arrival_tracker.h"
 #include "storage/tree_demand.h"
 
@@ -19,6 +21,8 @@ constexpr Duration kStartDelay = 200us;
 // pass's CPU time, so that one pass serves several arrivals. The last arrival has no delay.
 constexpr Duration kMinArrivalDelay = 3ms;
 constexpr int kArrivalDelayFactor = 16;
+// Both delays grow by up to this factor on a worker without CPU headroom.
+constexpr double kMaxBusyDelayFactor = 3;
 // After this many programs the wake is over, and reads use the longer minimum delay. Passes would
 // otherwise take a quarter of a busy node's CPU (journal/instance-size.md).
 constexpr uint64_t kSteadyStateProgramCount = 8;
@@ -225,8 +229,10 @@ class Runahead::PassScheduler {
     const bool is_steady_state_read =
         runahead_.finished_program_count_ >= kSteadyStateProgramCount &&
         connection.write_set == nullptr;
-    arrival_delay_ = std::max(is_steady_state_read ? kSteadyStateArrivalDelay : kMinArrivalDelay,
-                              kArrivalDelayFactor * result.cost * kTimePerCostUnit);
+    arrival_delay_ = std::chrono::round<Duration>(
+        std::lerp(kMaxBusyDelayFactor, 1.0, GetCpuHeadroom()) *
+        std::max(kMinArrivalDelay, kArrivalDelayFactor * result.cost * kTimePerCostUnit));
+    if (is_steady_state_read) arrival_delay_ = std::max(arrival_delay_, kSteadyStateArrivalDelay);
     return result.new_page_count > 0;
   }
 

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "runtime/memory_budget.h"
+#include "runtime/worker_load.h"
 #include "storage/pack/wake_packs.h"
 
 namespace wakedb {
@@ -374,11 +375,15 @@ void FetchQueue::StartFetch(const FetchRef& fetch) {
   lane.running_bytes += fetch->range.size;
   if (!fetch->is_limited_by_reader) lane.unclaimed_bytes += fetch->range.size;
   const bool is_burst = pending_count > kBurstRequestCount || fetch->is_part_of_scan;
+  // A narrow round would lose more time in another worker's queue than it saves this one.
+  const size_t worker_index = is_burst ? SelectBurstWorker(fetch->reader_worker_index)
+                              : context.is_in_wide_round && !reader_.IsLocal()
+                                  ? SelectLessLoadedWorker()
+                                  : GetRuntime().GetWorkerIndex();
   const auto spawn_fiber = [&] {
-    Task task = [self = shared_from_this(), fetch] { self->RunFetch(fetch); };
-    if (!is_burst) return SpawnFiber(std::move(task));
-    GetRuntime().SpawnFiber(SelectBurstWorker(fetch->reader_worker_index), std::move(task),
-                            current_work_tag);
+    GetRuntime().SpawnFiber(
+        worker_index, [self = shared_from_this(), fetch] { self->RunFetch(fetch); },
+        current_work_tag);
   };
   if (context.is_in_wide_round) return spawn_fiber();
   GetRuntime().PrioritizeFibers(spawn_fiber);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
+#include "runtime/worker_load.h"
 #include "storage/btree_page.h"
 #include "storage/cache/cached_database.h"
 #include "storage/pack/outline_codec.h"
@@ -114,11 +115,12 @@ void WakePacks::StartFetches(ObjectStore& store) {
 
 void WakePacks::StartFetch(PackKind kind) {
   ++pending_count_;
-  SpawnFiber([this, self = shared_from_this(), kind] {
+  Task task = [this, self = shared_from_this(), kind] {
     // Without the pack, reads use the layers.
     if (!SkipFetch(kind)) std::ignore = FetchPack(kind, {GetTime() + kFetchTimeout});
     FinishFetch();
-  });
+  };
+  GetRuntime().SpawnFiber(SelectLessLoadedWorker(), std::move(task), current_work_tag);
 }
 
 bool WakePacks::SkipFetch(PackKind kind) {
