@@ -26,6 +26,8 @@ Recording everything would cost a point read as much as decoding its request (53
 A threshold would hide the cheap statement that runs a million times. So an execution under 10 ms is recorded with the probability duration / 10 ms, and weighted by its inverse.
 Sampling alone would show a developer who tries five queries an empty list, so each worker also records 200 executions a second exactly. That choice depends only on the past, so the sums stay unbiased.
 
+End to end, `bench/run reads --rate 30000` on 2 cores showed no difference beyond its noise. In alternating runs, the node served 19,900 and 24,200 reads per core before, and 24,300 and 21,500 after.
+
 420,000 inserts of about 10 µs were estimated as 393,870. That is 1.3 standard errors, for a total of 4.4 s.
 
 A database keeps 100 statements. Evicting the smallest total would never admit a frequent cheap statement among unique slow ones, so a new entry inherits the rank of the one that it replaces (Space-Saving).
