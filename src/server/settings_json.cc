@@ -150,7 +150,8 @@ Result<DatabaseSelector> ReadSelector(const Json& object) {
   ASSIGN_OR_RETURN(selector.labels, ReadLabels(object.value("labels", Json())));
   // An empty variable in a script must not widen the selection.
   for (const auto& field : object.items()) {
-    if (!field.value().empty() && field.value() != "") continue;
+    const Json& value = field.value();
+    if (value.is_string() ? !value.get_ref<const std::string&>().empty() : !value.empty()) continue;
     return MakeError(ErrorCode::kInvalidArgument, "field \"{}\" of the selector is empty",
                      field.key());
   }
