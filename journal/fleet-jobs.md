@@ -14,27 +14,45 @@ These jobs use the store and the reconciler of the [purge](purge-jobs.md).
 | How is a migration applied once? | Its name is a primary key in the database, inserted in the same transaction. The request's commit token has the selected id, so another database refuses it. | A record in the job: it cannot be written atomically with the commit. |
 | Who runs the job? | The process that the job names, while membership shows it active. | A lease: it needs a clock, and delays the takeover. Safety needs neither. |
 | Where does each action run? | On the node that placement selects in the database's region. | On the job's node, the first version. See below. |
-| Pacing | A fixed number of databases at once, and backoff after a 429. | Feedback from the nodes' load was not built. |
+| Pacing | A sliding window of 32 databases per node, and backoff after a 429 or while wakes queue. | Feedback from the nodes' load was not built. |
 
-## Measurement
+## First measurement
 
 The set-up is that of the purge's measurement: 12 nodes and the store share 4 cores of a loaded machine, with 10,240 databases. One tenant on each node sends about 20 requests a second. Single runs.
 
 | Job | Concurrency | Actions on the job's node | Actions in the database's region | Tenants' p99 with the latter: read, write |
 |---|---|---|---|---|
 | None | | | | 1.6 ms, 131 ms |
-| Migrate 10,240 | 48 (default) | 72 s | 68 s | 3.7 ms, 126 ms |
+| Migrate 10,240 | 48 (the default then) | 72 s | 68 s | 3.7 ms, 126 ms |
 | Migrate 10,240 | 512 | 28 s | 25 s | 23 ms, 170 ms |
 | Purge 111, first passes | 48 | 33 s | 19 s | 8.5 ms, 165 ms |
 | Purge 10,129, first passes | 512 | 345 s | 188 s | 17 ms, 325 ms |
 
 The selection takes 15 s of each large job, because one node reads every manifest across regions. For 400,000 databases that extrapolates to 10 minutes, and a whole migration to 17, against a target of 10.
-An index of the databases, or a selection in each region, would remove it. Tenants' reads notice even the default here, on cores that all nodes share. It was not measured on separate machines.
+The [index for listings](listing-index.md) removed it.
 
 Each purge made about 210 GETs, against 48 with idle logs, probably because a pass reads the slots that the migrations and the tenants had just written. One scan of the log for many purges is the next step.
 
+## 100,000 databases
+
+`bench/fleet-jobs.js`, with the index and the default concurrency of 384. The 12 nodes of `--regions world` have one thread each and share 4 exclusive cores, and the store has 3, with the profile `s3`.
+The databases are sleeping forks with one small table, and the nodes have no disk cache. Single runs.
+
+| Step | Seconds | Target's size, extrapolated | CPU seconds: nodes, store | Tenants' p99: read, write |
+|---|---|---|---|---|
+| Idle | 15 | | 18, 8 | 4.5 ms, 145 ms |
+| List 100,000 with usage, first | 12.3 | 49 s, of 60 | 36, 25 | 260 ms, 407 ms |
+| The same again | 9.4 | 38 s | 23, 16 | 70 ms, 168 ms |
+| List a month's usage of 100,000, after the migration | 14.5 | 58 s | 48, 30 | 168 ms, 296 ms |
+| List 108 by prefix | 0.5 | | 0.4, 0.1 | 2.4 ms |
+| List 8,333 by region | 4.8 | | 7, 5 | 11 ms, 179 ms |
+| List 1,008 by label | 3.5 | | 4, 2 | 7 ms, 146 ms |
+| Migrate 100,000, of which 12.5 s select | 126 | 8.4 min, of 10 | 439, 220 | 73 ms, 273 ms |
+| Purge 10,000 by label, first passes | 133 | Not extrapolated; of 300 s | 387, 257 | 562 ms, 783 ms |
+
+A migration keeps 3.5 of the nodes' 4 cores busy, and a purge 2.9. Tenants notice both, with a third of a core per node. Nodes with cores of their own were not measured.
+
 ## Limits
 
-- Databases have no labels, so a selector has none.
 - A worker that resumes from a pause finishes the actions that it had started. For a `patch`, that can repeat the change after an operator has reverted it.
 - The random simulation starts no such job. `fleet_job_test.cc` kills the node at every write of each kind, pauses a worker, and loses a commit's response.

@@ -27,6 +27,8 @@ test("job commands migrate, move, delete and purge the selected databases", asyn
   assert.equal(cli.runJson("db show app-2").max_size_bytes, 2 ** 30);
 
   cli.expectFailure("job delete --yes", /selector needs/);
+  // The trailing space passes an empty prefix.
+  cli.expectFailure("job delete --region eu --yes --prefix ", /empty/);
   cli.expectFailure("job delete --region eu", /--yes/);
   assert.deepEqual(cli.runJson("job delete --region eu --dry-run").databases, ["app-2"]);
   assert.equal(cli.runJson("job delete --region eu --yes").done_count, 1);
