@@ -40,6 +40,8 @@ The kill's position within the second decides the loss, so the metric is the bet
   A node now reads the manifest again after every CAS.
 - The copier of a restored database first registered each layer as an upload that a purge waits for. The uploads overlap, so a purge waited 14 s for all of a 2 GB copy. The purge's last pass already removes late layers, and it now takes 4 s.
 - The first backup of a restored database asked its bucket for the layers' sizes, before they were there. Layers of epoch 0 have no history entry, so the manifest's sizes suffice.
+- Fault tests on real processes found four more. A purge during an outage of `backup_store` left the backup restorable for its whole grace period. A reused name without a backup selected that of its deleted predecessor.
+  A fork of a restored database did not show that it still read the backup. A backup that was erased while its database was unreachable never started again.
 
 ## Limits that remain
 

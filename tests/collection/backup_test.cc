@@ -391,6 +391,7 @@ TEST(Backup, RestoredDatabaseAnswersBeforeItsCopyAndKeepsThePurgePending) {
     EXPECT_TRUE(fixture.InspectDatabase("copy").backup->is_restore_pending);
     EXPECT_TRUE(fixture.HasContent("copy", file));
     EXPECT_TRUE(fixture.HasContent("fork", file));
+    EXPECT_TRUE(fixture.InspectDatabase("fork").backup->is_restore_pending);
     ASSERT_OK(fixture.UpdateRow("copy"));
     EXPECT_TRUE(fixture.IsJobRunning(job_id));
 
@@ -471,12 +472,63 @@ TEST(Backup, PurgeWaitsForTheBackupAndErasesItsLogRecords) {
     ASSERT_OK_AND_ASSIGN(const JobId job_id, fixture.PurgeDatabase("db"));
     WaitForCollection();
     EXPECT_TRUE(fixture.IsJobRunning(job_id));
+    const auto release = HoldPuts(fixture.backup_bucket, "/backups/");
     fixture.backup_bucket.SetOutage(false);
+    SleepFor(kMaxLag);
+    EXPECT_ERROR(fixture.RestoreBackup("copy", {"db"}), ErrorCode::kNotFound, "was purged");
+    release->SetValue(true);
     ASSERT_OK(fixture.WaitForJob(job_id));
     EXPECT_EQ(fixture.CountBackupChunks(token.database_id), 0);
     EXPECT_EQ(fixture.ListBackupPaths("layers/"), PathSet());
     EXPECT_ERROR(fixture.RestoreBackup("copy", {"db"}), ErrorCode::kNotFound);
     EXPECT_EQ(fixture.FindLastCommit("other").value(), other_token);
+  });
+}
+
+TEST(Backup, PurgeErasesItAfterAnOutageWithoutTheGracePeriod) {
+  TestClusterOptions options = MakeQuietOptions();
+  // It is also the delay after a failed step of a job.
+  options.database.collection.stream_pass_interval = CollectionOptions().stream_pass_interval;
+  RunWithBackups(options, [](BackupFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    SleepFor(kMaxLag);
+    ASSERT_NE(fixture.ListBackupPaths("layers/"), PathSet());
+    fixture.backup_bucket.SetOutage(true);
+    ASSERT_OK(fixture.PurgeDatabase("db"));
+    fixture.backup_bucket.SetOutage(false);
+    SleepFor(2min);
+    EXPECT_EQ(fixture.ListBackupPaths("layers/"), PathSet());
+  });
+}
+
+TEST(Backup, ReusedNameDoesNotSelectItsPredecessor) {
+  RunWithBackups(MakeQuietOptions(), [](BackupFixture& fixture) {
+    ASSERT_OK_AND_ASSIGN(const CommitToken token, fixture.CreateDatabase("db"));
+    SleepFor(kMaxLag);
+    ASSERT_OK(fixture.DeleteDatabase("db"));
+    ASSERT_OK(fixture.cluster.CallAdministration("us-0", &Administration::CreateDatabase, "db",
+                                                 DatabaseSettings{.allows_backup = false}));
+    SleepFor(kMaxLag);
+    EXPECT_ERROR(fixture.RestoreBackup("copy", {"db"}), ErrorCode::kInvalidArgument, "by its id");
+    EXPECT_OK(fixture.RestoreBackup("copy", {"db", token.database_id}));
+  });
+}
+
+TEST(Backup, RestartsIfItWasErasedWhileItsDatabaseWasUnreachable) {
+  TestClusterOptions options = MakeCollectingOptions();
+  options.regions = {"us", "eu"};
+  RunWithBackups(options, [](BackupFixture& fixture) {
+    ASSERT_OK_AND_ASSIGN(const auto status,
+                         fixture.cluster.CallAdministration("us-0", &Administration::CreateDatabase,
+                                                            "db", DatabaseSettings{"eu"}));
+    ASSERT_OK_AND_ASSIGN(const auto token, fixture.ExecuteSql("db", "CREATE TABLE items(value)"));
+    SleepFor(1min);
+    fixture.cluster.GetBucket("eu").SetOutage(true);
+    ASSERT_OK(fixture.cluster.CallAdministration("us-0", &Administration::DeleteBackup,
+                                                 BackupSelection{"db", status.token.database_id}));
+    fixture.cluster.GetBucket("eu").SetOutage(false);
+    WaitForCollection();
+    EXPECT_EQ(fixture.FindLastCommit("db").value(), token);
   });
 }
 

@@ -108,6 +108,8 @@ TEST_F(AdminSettingsTest, LimitsATokenToItsPrefix) {
         {"POST", "databases/t-gone/undelete", R"({"new_name":"other"})"},
         {"GET", "databases?prefix=s", ""},
         {"GET", "deleted-databases?name=s", ""},
+        {"PUT", "databases/t-2", R"({"from_backup":{"database":"shop"}})"},
+        {"GET", "backups?name=s", ""},
         {"GET", "nodes", ""},
         {"POST", "jobs", make_job({{"prefix", "t"}})},
         {"POST", "jobs", make_job({{"region", "us"}})}};

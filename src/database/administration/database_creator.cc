@@ -27,6 +27,27 @@ bool ContainsTarget(const StoredSnapshot& snapshot, const ForkSource& source) {
                       : source.timestamp && *source.timestamp < snapshot.commit.commit_time;
 }
 
+// Refuses a backup that this cluster knows to be purged, or not to be the one that a name means.
+Status CheckBackupSelection(const AdministrationContext& context, const BackupSelection& selection,
+                            const BackupRecord& backup) {
+  const std::string& name = selection.database_name;
+  // A purge may not have reached `backup_store` yet. Its job has the database's id.
+  const Result<StoredJob> job = ReadJob(context.node.stores, backup.database_id, MakeStepContext());
+  if (job) return MakeError(ErrorCode::kNotFound, "database {} was purged", name);
+  if (!job.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(job);
+  if (selection.database_id) return {};
+  const Result<VersionedManifest> live = context.FindManifest(name);
+  // After an error, the name's bucket may be lost together with a successor that has no backup.
+  const bool may_have_successor =
+      live ? live->manifest.database_id != backup.database_id
+           : !live.HasError(ErrorCode::kNotFound) && backup.deletion_time != WallTime();
+  if (!may_have_successor) return {};
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "the backup of the name {} is that of an earlier database: select it by its id {}", name,
+      backup.database_id.ToString());
+}
+
 }  // namespace
 
 Result<DatabaseStatus> DatabaseCreator::CreateDatabase(const std::string& name,
@@ -132,6 +153,7 @@ Result<DatabaseStatus> DatabaseCreator::RestoreBackup(const std::string& name,
                      existing.error().message);
   }
   ASSIGN_OR_RETURN(BackupPoint backup, FindBackupPoint(node, selection, MakeDeadline()));
+  RETURN_IF_ERROR(CheckBackupSelection(context_, selection, backup.record));
   // Like an undeleted database, it takes the original's place.
   Manifest source = backup.record.manifest;
   source.is_tombstone = true;

@@ -115,15 +115,19 @@ Status CollectActiveBackup(const CollectionContext& context, BackupUpdater& upda
 }
 
 Status VisitBackup(const NodeContext& node, BackupUpdater& updater,
-                   const CollectionContext& context, const std::string& component,
-                   std::span<const ObjectInfo> /*records*/) {
+                   const ManifestHandler& request_update, const CollectionContext& context,
+                   const std::string& component, std::span<const ObjectInfo> /*records*/) {
   ASSIGN_OR_RETURN(const DatabaseId database_id, ParsePathId(component));
   ASSIGN_OR_RETURN(StoredBackup stored, ReadBackup(context.store, database_id, context.request));
   const BackupRecord& record = stored.record;
-  // It repairs what a crash has interrupted, and fails for a database whose bucket is lost.
-  if (record.IsActive() && record.deletion_time == WallTime()) {
-    if (auto update = updater.UpdateSettings({record.name, database_id}))
+  // It repairs what a crash has interrupted, and restarts a backup that was erased while its
+  // database was unreachable. It fails for a database whose bucket is lost.
+  if (!record.is_purged && record.deletion_time == WallTime()) {
+    if (auto update = updater.UpdateSettings({record.name, database_id})) {
       stored = std::move(update->stored);
+      if (update->manifest && record.IsActive() && !record.has_snapshot)
+        request_update(record.name, *update->manifest);
+    }
   }
   if (!record.erased_storage_ids.empty())
     RETURN_IF_ERROR(FinishBackupErasure(context.store, stored, context.request));
@@ -189,11 +193,12 @@ Result<bool> EraseBackup(ObjectStore& store, DatabaseId database_id, bool is_pur
   return FinishBackupErasure(store, stored, context);
 }
 
-void StartBackupCollection(const NodeContext& node, BackupUpdater& updater) {
+void StartBackupCollection(const NodeContext& node, BackupUpdater& updater,
+                           const ManifestHandler& request_update) {
   const CollectionOptions& options = node.options.collection;
   std::vector<ObjectScan> scans = {
       {kBackupRecordPrefix, 1, options.pass_interval,
-       std::bind_front(VisitBackup, std::cref(node), std::ref(updater))},
+       std::bind_front(VisitBackup, std::cref(node), std::ref(updater), request_update)},
       {kBackupLogPrefix, 1, options.stream_pass_interval, VisitLog},
       {kLayerPrefix, 1, options.pass_interval, VisitLateObjects},
       {kPinPrefix, kForkIdComponentIndex, options.pass_interval, VisitLateObjects},

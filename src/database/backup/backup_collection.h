@@ -3,6 +3,7 @@
 // Garbage collection and erasure in `backup_store` (B4 to B7). They need no other bucket.
 
 #include "database/backup/backup_updater.h"
+#include "database/primary/primary_resolver.h"
 
 namespace wakedb {
 
@@ -21,7 +22,9 @@ inline Result<bool> PurgeBackup(const NodeContext& node, DatabaseId database_id,
   return EraseBackup(*node.options.backup.store, database_id, /*is_purge=*/true, context);
 }
 
-// The arguments must live as long as the process.
-void StartBackupCollection(const NodeContext& node, BackupUpdater& updater);
+// `node` and `updater` must live as long as the process. It calls `request_update` for a database
+// whose backup has no snapshot.
+void StartBackupCollection(const NodeContext& node, BackupUpdater& updater,
+                           const ManifestHandler& request_update);
 
 }  // namespace wakedb

@@ -132,14 +132,15 @@ BackupStatus InspectBackup(const NodeContext& node, const Manifest& manifest, Ls
                            const std::optional<BackupProgress>& progress) {
   const StoreContext context{GetTime() + kInspectionTimeout};
   BackupStatus status;
-  const auto may_be_restored = [](const LayerInfo& layer) {
-    return layer.id.epoch == 0 && layer.id.original_fingerprint != 0;
-  };
-  if (std::ranges::any_of(manifest.snapshot.layers, may_be_restored)) {
-    status.is_restore_pending = HasRestoreRecord(node.stores.GetStore(manifest.home_region),
-                                                 manifest.GetStorageId(), context)
-                                    .value_or(true);
+  // A fork lists the layers of a restored ancestor.
+  std::set<StorageId> storage_ids;
+  for (const LayerInfo& layer : manifest.snapshot.layers) {
+    if (layer.id.epoch == 0 && layer.id.original_fingerprint != 0)
+      storage_ids.insert(layer.id.database_id);
   }
+  ObjectStore& home = node.stores.GetStore(manifest.home_region);
+  for (const StorageId storage_id : storage_ids)
+    status.is_restore_pending |= HasRestoreRecord(home, storage_id, context).value_or(true);
   if (const auto exclusion = FindExclusion(node.options.backup, manifest.policy)) {
     status.state = *exclusion;
     return status;

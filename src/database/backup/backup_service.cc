@@ -44,7 +44,7 @@ void BackupService::StartFibers() {
     }
   });
   restore_copier_.StartScan();
-  StartBackupCollection(node_, updater_);
+  StartBackupCollection(node_, updater_, std::bind_front(&BackupService::RequestUpdate, this));
 }
 
 bool BackupService::IsEnabled() const {

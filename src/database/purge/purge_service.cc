@@ -121,17 +121,20 @@ Status PurgeService::RunJobStep(StoredJob& stored, WallTime now) {
   const StoreContext context = MakePassContext();
   const PurgeTask initial = std::get<PurgeTask>(stored.job.task);
   const PurgeTarget& target = initial.target;
-  RETURN_IF_ERROR(RetryUntilDeadline(context.deadline, ErrorCode::kUnavailable,
-                                     [&] { return RunRecordedPass(stored, context); }));
+  const Result<bool> is_backup_erased =
+      PurgeBackup(node_, target.database_id, MakeBackupContext(StorePriority::kBackground));
+  RETURN_IF_ERROR(RetryUntilDeadline(context.deadline, ErrorCode::kUnavailable, [&] {
+    return RunRecordedPass(stored, is_backup_erased.has_value(), context);
+  }));
+  RETURN_IF_ERROR(is_backup_erased);
   // P5: only a pass that starts after the grace period can be the last.
   if (initial.erasure_time == WallTime() || now - GetGracePeriod(node_) < initial.erasure_time) {
     return {};
   }
-  ASSIGN_OR_RETURN(const bool is_backup_erased, PurgeBackup(node_, target.database_id, context));
   if (initial.is_requested) {
     ASSIGN_OR_RETURN(const bool has_shared_layers, SeparateSharedLayers(stored, now));
     if (has_shared_layers) return {};
-    if (!is_backup_erased) {
+    if (!*is_backup_erased) {
       return MakeError(ErrorCode::kUnavailable,
                        "a restore or the backup of a fork still needs layers in backup_store");
     }
@@ -178,9 +181,10 @@ Result<std::optional<Job>> PurgeService::RunFirstPass(const PurgeTarget& target,
     return std::nullopt;
   }
   ASSIGN_OR_RETURN(StoredJob stored, CreatePurgeJob({target}, context));
-  RETURN_IF_ERROR(RunRecordedPass(stored, context));
-  // B7: the job repeats it, so the request need not wait for that bucket.
-  std::ignore = PurgeBackup(node_, target.database_id, {GetTime() + kFirstBackupPassTimeout});
+  // B7: after a failure the job repeats the pass, so the request need not wait for that bucket.
+  const Result<bool> is_backup_erased =
+      PurgeBackup(node_, target.database_id, {GetTime() + kFirstBackupPassTimeout});
+  RETURN_IF_ERROR(RunRecordedPass(stored, is_backup_erased.has_value(), context));
   return std::move(stored.job);
 }
 
@@ -213,7 +217,8 @@ Result<bool> PurgeService::SeparateSharedLayers(StoredJob& stored, WallTime now)
   return true;
 }
 
-Status PurgeService::RunRecordedPass(StoredJob& stored, const StoreContext& context) {
+Status PurgeService::RunRecordedPass(StoredJob& stored, bool has_covered_backup,
+                                     const StoreContext& context) {
   const PurgeTask initial = std::get<PurgeTask>(stored.job.task);
   std::vector<StorageLocation> covered = initial.locations;
   // A pass visits several pins at once.
@@ -233,6 +238,7 @@ Status PurgeService::RunRecordedPass(StoredJob& stored, const StoreContext& cont
   const auto record_pass = [&](Job& job) {
     auto& task = std::get<PurgeTask>(job.task);
     for (const StorageLocation& location : locations) AddLocation(task, location);
+    if (!has_covered_backup) return;
     job.last_error.clear();
     const auto is_covered = [&](const StorageLocation& location) {
       return std::ranges::count(covered, location) > 0;

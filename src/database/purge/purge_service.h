@@ -37,7 +37,8 @@ class PurgeService {
   Result<std::optional<Job>> RunFirstPass(const PurgeTarget& target, const StoreContext& context);
   // P6. Returns whether a layer of the job's storage ids remains.
   Result<bool> SeparateSharedLayers(StoredJob& stored, WallTime now);
-  Status RunRecordedPass(StoredJob& stored, const StoreContext& context);
+  // The pass counts as complete only with `has_covered_backup`.
+  Status RunRecordedPass(StoredJob& stored, bool has_covered_backup, const StoreContext& context);
 
   const NodeContext& node_;
   Catalog& catalog_;
