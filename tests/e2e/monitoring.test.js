@@ -60,6 +60,7 @@ const ALERT_CASES = {
   SandboxFaults: makeFirstEvent("wakedb_sql_traps_total", 'cause="fault"'),
   PrimaryFailures: makeCounter("wakedb_primary_failures_total"),
   JobsStalled: makeCounter("wakedb_job_step_failures_total"),
+  BackupLagging: makeGauge("wakedb_backup_lag_seconds", 60, 2),
   CollectionStalled: makeCounter("wakedb_collection_failures_total"),
   StoreErrors: makeRatio(
     ["wakedb_store_requests_total", 'priority="query",outcome="timeout"'],
