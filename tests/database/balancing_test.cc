@@ -51,7 +51,7 @@ TEST(ReadSpreading, DoesNotStartIfSwitchedOffOrIfForwardedReadsAreCheap) {
   for (const BalancingOptions& balancing :
        {BalancingOptions{.spread_hot_reads = false, .min_forwarded_percent = 0},
         BalancingOptions{}}) {
-    RunWithCluster({.database = {balancing}}, [](TestCluster& cluster) {
+    RunWithCluster({.database = {.balancing = balancing}}, [](TestCluster& cluster) {
       const std::string owner = CreateOnOverloadedNode(cluster);
       EXPECT_EQ(ReadRepeatedly(cluster, cluster.GetOtherNodeId(owner), 10s).node_id, owner);
     });
