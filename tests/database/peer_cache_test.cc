@@ -131,9 +131,10 @@ TEST(PeerCache, AFaultyPeerCostsOnlyABoundedWait) {
         inject_fault(cluster, node_ids.back());
         const TimePoint start_time = GetTime();
         items.CheckRows(node_ids[0]);
-        // The slow disk can serve those rows in one batch, after which it must be skipped.
+        // The slow disk can serve those rows in one batch, after which it gets only one probe.
         if (cluster.GetDisk(node_ids.back()).latency == 40ms) {
-          ASSERT_OK(cluster.ExecuteSql(node_ids[0], {"SELECT value FROM items WHERE id = 1550"}));
+          ASSERT_OK(cluster.ExecuteSql(node_ids[0],
+                                       {"SELECT value FROM items WHERE id IN (1550, 2550)"}));
         }
         EXPECT_GT(items.layer_get_count, 0);
         // 30 serial reads of the slow disk would take 1.2 s.
