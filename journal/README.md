@@ -7,6 +7,7 @@ Each entry records one design decision: the problem, the options that were tried
 
 - [The commit path](commit-path.md)
 - [Group commit: batch interval, window and acknowledgement order](group-commit.md)
+- [The CPU time of a commit](commit-cost.md)
 - [Page deltas in log records](page-deltas.md)
 - [Page misses without the write lock](optimistic-writes.md)
 - [Interactive transactions](interactive-transactions.md)

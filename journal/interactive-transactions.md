@@ -80,6 +80,27 @@ and 29,100 to 31,700 reads per core before and 27,900 to 31,800 after.
 With real ORMs, one Node.js process is the limit. Its 100 clients get 219 a second with Drizzle (locking) and 140 from 120 ms away (concurrent). With Prisma 7.11 they get 108 locking, 171 concurrent and 141 from there,
 at 1.0 to 1.2 busy cores in the client. No transaction failed. Prisma's adapter runs one transaction at a time per `PrismaClient`, so each of those clients had its own.
 
+## Drizzle and Prisma in several processes
+
+`bench/run orm` runs the transaction through each query builder, with one client object per user, and checks the stored orders. The node had 2 cores and the clients 5, beside other work on the machine.
+The versions were Node.js 20, Drizzle 0.45, Prisma 7.11 and `@libsql/client` 0.18. Each run measured 5 s after a warm-up of 5 s, or of 20 s where marked. No run had a conflict or an error.
+Cells are transactions per second with 100 users, and then the CPU time of a transaction in the clients and in the nodes, in ms.
+
+| | Locking, 1 process (target 500) | Concurrent, 5 processes (1,500) | Concurrent, 120 ms away (300) |
+|---|---|---|---|
+| Drizzle, WebSocket | 409, 459, 463, 515; 1.3–1.5; 1.1–1.3 | **1,559**; 1.1; 0.5 | **322**; 1.6; 1.3 |
+| Drizzle, HTTP | 99; 11; 3.0 | 507; 9.6; 1.2 | 284; 15; 2.0 |
+| The same after 20 s | 166; 6.2; 1.8 | | **315**; 7.2; 1.6 |
+| Prisma, WebSocket | 217; 4.5; 1.8 | 843; 5.0; 0.9 | **319**; 8.6; 1.8 |
+| Prisma, HTTP | 60 in 2 processes; 26; 4.2 | 193; 26; 2.2 | |
+
+With 10 users, Drizzle over WebSocket had a locking p50 of 58 ms. With 200, it reached 2,526 concurrent transactions a second.
+
+- **The concurrent mode is limited by the clients.** The three runs below the target in its column used 4.2 to 5 of their 5 cores, while the node used under 0.8. More processes would raise them.
+- **Over HTTP the cost is Node's `fetch()`.** Against an empty server it takes 1.0 ms of CPU time per request, and 2.5 ms during its first 2,500. A transaction has five requests.
+- **More processes cannot help the locking mode.** The lock is held while the client computes, so the rate is at most one over the client's time between its requests. That is under 250 a second for Prisma, or for `fetch()`, whatever the server does.
+  The node's share was 1.5 ms in a profile with the benchmark client. All nine executions took 0.3 ms of that, and the kernel 0.6, mostly to wake idle threads in a virtual machine.
+
 ## What failed
 
 - The first build passed every simulated test and failed nearly all real transactions with a statement timeout. It seeded the generator before the request's timeout had started, and only real timer ticks enforce that.

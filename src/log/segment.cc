@@ -12,6 +12,9 @@ namespace {
 
 // A segment exceeds its target size, which is at most one maximal record, by at most one record.
 constexpr size_t kMaxChunkBytes = 3 * kMaxRecordPayloadBytes;
+// A smaller chunk gets a negative zstd level, which builds no Huffman table: half the CPU time for
+// 7% more bytes (journal/commit-cost.md).
+constexpr size_t kMinHuffmanChunkBytes = 8 * kKiB;
 
 std::string EncodeHeader(const SlotHeader& header) { return SerializeValue(EncodeObject(header)); }
 
@@ -78,7 +81,8 @@ EncodedRuns EncodeRuns(const std::vector<std::vector<RecordRef>>& runs) {
     for (const RecordRef& record : records) {
       WriteFields(serialized, record->commit, record->kind, record->payload);
     }
-    const std::string frame = CompressBytes(serialized);
+    const std::string frame =
+        CompressBytes(serialized, serialized.size() < kMinHuffmanChunkBytes ? -1 : 1);
     encoded.directory.push_back(GetRecordRange(records));
     encoded.chunks.push_back({encoded.chunk_bytes.size(), frame.size(), ComputeChecksum(frame)});
     encoded.chunk_bytes += frame;

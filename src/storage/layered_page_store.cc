@@ -91,10 +91,13 @@ class LayeredPageStore final : public PageStore {
     PrefetchMemory(&visible_, sizeof(visible_));
   }
   SnapshotRef GetHeadSnapshot() override { return LoadSnapshot(head_); }
-  TailSize GetTailSize() override { return GetHistory()->GetState().tail_size; }
+  TailSize GetTailSize() override {
+    const std::lock_guard lock(snapshot_mutex_);
+    return tail_size_;
+  }
   bool TryReserveTail(size_t added_bytes, TailAdmission admission) override {
     const std::lock_guard lock(update_mutex_);
-    return tail_reservation_.TryReserveBytes(tail_bytes_, added_bytes, admission);
+    return tail_reservation_.TryReserveBytes(tail_size_.total_bytes, added_bytes, admission);
   }
   bool ShouldFlushForMemory() override {
     if (!GetRuntime().GetMemoryBudget().IsResidentAbove(MemoryBudget::kOptionalTransfer))
@@ -259,7 +262,7 @@ class LayeredPageStore final : public PageStore {
     const LayerSet layers(fetch_queue_, std::move(base));
     const std::shared_ptr<PageHistory>& history = previous_head->GetHistory();
     RefreshSnapshots(history->AdvanceBase(layers) ? history : CreateHistory(layers));
-    tail_reservation_.ShrinkToTail(tail_bytes_);
+    tail_reservation_.ShrinkToTail(tail_size_.total_bytes);
     fetch_queue_->DropPrefetches();
   }
 
@@ -344,7 +347,6 @@ class LayeredPageStore final : public PageStore {
   // Needs `update_mutex_`.
   void RefreshSnapshots(const std::shared_ptr<PageHistory>& history) {
     const PageHistory::State state = history->GetState();
-    tail_bytes_ = state.tail_size.total_bytes;
     if (!head_ || &head_->GetGeneration() != state.generation.get()) {
       needs_compaction_ = ShouldCompact(state.generation->GetBase());
       if (CachedDatabase* const disk = fetch_queue_->GetReader().GetDisk())
@@ -360,6 +362,7 @@ class LayeredPageStore final : public PageStore {
     HistorySnapshotRef visible = reuse_or_create(visible_, state.visible);
     HistorySnapshotRef head = reuse_or_create(head_, state.head);
     const std::lock_guard lock(snapshot_mutex_);
+    tail_size_ = state.tail_size;
     head_.swap(head);
     if (visible == visible_) return;
     const std::lock_guard visible_lock(visible_mutex_);
@@ -417,12 +420,12 @@ class LayeredPageStore final : public PageStore {
   UploadPools compaction_pools_{limits_.small_compactions, limits_.compactions,
                                 limits_.retried_compactions};
 
-  // Serializes state changes, and guards the next two members. Readers never wait for it.
+  // Serializes state changes, and guards the next member. Readers never wait for it.
   std::mutex update_mutex_;
-  size_t tail_bytes_ = 0;
   TailReservation tail_reservation_{limits_, resources_.options.min_reserved_tail_bytes};
-  // Writing the two snapshots needs both mutexes, and reading them needs either.
+  // Writing the tail size or a snapshot needs both mutexes, and reading it needs either.
   std::mutex snapshot_mutex_;
+  TailSize tail_size_;
   HistorySnapshotRef head_;
   // Also held when `visible_` is written, so that a query needs only this one.
   ReadMostlyMutex visible_mutex_;

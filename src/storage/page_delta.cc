@@ -11,6 +11,8 @@ constexpr uint8_t kPayloadVersion = 1;
 constexpr uint8_t kDictionaryPayloadVersion = 2;
 constexpr size_t kWordBytes = sizeof(uint64_t);
 constexpr size_t kStrideBytes = 64;
+// Most of a page is unchanged, and memcmp() uses the widest vectors that the CPU has.
+constexpr size_t kLongStrideBytes = 256;
 constexpr size_t kTypicalPayloadBytes = 4000;
 
 uint64_t XorWords(const char* left, const char* right) {
@@ -24,6 +26,7 @@ uint64_t XorWords(const char* left, const char* right) {
 // Has no branch, so that the compiler vectorizes it.
 bool IsStrideEqual(const char* left, const char* right) {
   uint64_t difference = 0;
+#pragma GCC unroll 8
   for (size_t i = 0; i < kStrideBytes; i += kWordBytes) difference |= XorWords(left + i, right + i);
   return difference == 0;
 }
@@ -42,6 +45,11 @@ void AppendRuns(std::string& output, const char* previous, std::string_view imag
   const char* current = image.data();
   size_t previous_run_end = 0;
   for (size_t offset = 0; offset < image.size();) {
+    if (offset % kLongStrideBytes == 0 &&
+        std::memcmp(previous + offset, current + offset, kLongStrideBytes) == 0) {
+      offset += kLongStrideBytes;
+      continue;
+    }
     if (offset % kStrideBytes == 0 && IsStrideEqual(previous + offset, current + offset)) {
       offset += kStrideBytes;
       continue;
