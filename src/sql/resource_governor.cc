@@ -161,6 +161,7 @@ void ResourceGovernor::YieldIfDue() {
 
 void ResourceGovernor::StartTimeout(Duration timeout) {
   timeout_ = timeout;
+  max_page_wait_ = {};
   context_->read_context.deadline = initial_deadline_ = GetTime() + timeout;
 }
 
@@ -179,8 +180,8 @@ void ResourceGovernor::EnforceDeadline(bool is_stalled) {
     RecordFatalError({ErrorCode::kLimitExceeded, TakeLimitError()->message});
 }
 
-int ResourceGovernor::RecordReadError(Error error, Duration wait_time) {
-  const bool is_stalled = wait_time >= timeout_ / kStallTimeoutDivisor;
+int ResourceGovernor::RecordReadError(Error error) {
+  const bool is_stalled = max_page_wait_ >= timeout_ / kStallTimeoutDivisor;
   const bool is_limited_by_host = context_->read_context.deadline < initial_deadline_;
   if (error.code != ErrorCode::kTimeout || is_stalled || is_limited_by_host || CheckDeadline())
     return RecordFatalError(std::move(error));

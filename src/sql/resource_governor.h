@@ -64,9 +64,11 @@ class ResourceGovernor {
   // Records a fatal error if SQLite does not react to the deadline. `is_stalled` means that it is
   // in one long operation.
   void EnforceDeadline(bool is_stalled);
-  // Like RecordFatalError(), for a read of a page that failed after waiting for `wait_time`. A
-  // timeout stays retryable only if the store, and not the statement's size, has caused it.
-  int RecordReadError(Error error, Duration wait_time);
+  // Follows each read of a page, also one that has failed.
+  void RecordPageWait(Duration wait_time) { max_page_wait_ = std::max(max_page_wait_, wait_time); }
+  // Like RecordFatalError(), for a read of a page. A timeout stays retryable only if the store, and
+  // not the statement's size, has caused it.
+  int RecordReadError(Error error);
 
   bool HasLimitError() const { return limit_error_.has_value(); }
   // Returns and clears the description of the limit that was last exceeded.
@@ -110,6 +112,8 @@ class ResourceGovernor {
   Duration timeout_{};
   // As StartTimeout() has set it. The host can lower the deadline for a wait.
   TimePoint initial_deadline_;
+  // Since StartTimeout().
+  Duration max_page_wait_{};
   TimePoint slice_start_;
   TimePoint last_check_time_;
   // Consecutive calls of YieldIfDue() that read the same time.

@@ -208,17 +208,16 @@ int SnapshotFile::ReadAt(uint64_t offset, std::span<char> buffer) {
   if (context_->miss || !CheckPageCache()) return SQLITE_IOERR_READ;
   const Duration initial_wait_time = context_->read_context.wait_time;
   const Result<PageRef> page = LoadPage(offset / page_size + 1);
-  if (context_->read_context.wait_time != initial_wait_time || context_->miss) {
+  const Duration wait_time = context_->read_context.wait_time - initial_wait_time;
+  governor_.RecordPageWait(wait_time);
+  if (wait_time > 0s || context_->miss) {
     hit_count_until_growth_ = kMinHitCountForGrowth;
   } else if (hit_count_until_growth_ > 0) {
     --hit_count_until_growth_;
   }
   guest_->may_grow_page_cache = hit_count_until_growth_ == 0;
   if (context_->miss) return SQLITE_IOERR_READ;
-  if (!page) {
-    return governor_.RecordReadError(page.error(),
-                                     context_->read_context.wait_time - initial_wait_time);
-  }
+  if (!page) return governor_.RecordReadError(page.error());
   std::copy_n(page->get() + offset % page_size, buffer.size(), buffer.data());
   if (offset == 0 && buffer.size() == page_size) {
     std::copy_n(&buffer[kChangeCounterOffset], file_version_.size(), file_version_.data());

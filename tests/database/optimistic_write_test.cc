@@ -92,6 +92,20 @@ TEST(OptimisticWrite, WarmWriteDoesNotWaitForThePagesOfARepetition) {
   });
 }
 
+TEST(ColdWrite, TimeoutShortlyAfterAStalledReadIsRetried) {
+  TestClusterOptions options = MakeColdOptions();
+  options.store_profile = "local";
+  options.database.sql.write_statement_timeout = 200ms;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CreateColdDatabase(cluster);
+    // Afterwards each of the two rows needs one GET.
+    ASSERT_OK(cluster.ExecuteSql("us-0", {"SELECT * FROM items WHERE id IN (990, 2990)"}));
+    DelayLayerReads(cluster, 190ms);
+    EXPECT_OK(cluster.ExecuteSql("us-0", {"UPDATE items SET value = value || ' x' WHERE id = "
+                                          "(SELECT length(value) FROM items WHERE id = 997)"}));
+  });
+}
+
 TEST(OptimisticWrite, OpenTransactionHoldsTheLockWhenItsResultsLeave) {
   for (const bool has_conflict : {false, true}) {
     RunWithCluster(MakeColdOptions(), [&](TestCluster& cluster) {
