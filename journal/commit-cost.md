@@ -9,7 +9,7 @@ All runs are single ones on a 32-core guest whose other cores were compiling. Th
 **That figure is a threshold, not a slower path.** A database may have 3,600 waiting queries, which is 340 ms of this load. Past that, a request gets 429 and returns after 1 s, so the p99 jumps from under 400 ms to over 1,300.
 The write queue's worker is 85 to 95% busy at this rate, in 0.3.0 too, so a backlog takes seconds to drain. Any stall decides the figure. The first guess, the disk cache's copies, was wrong: `cache_bytes = 0` changed nothing.
 
-A trace of the executions that held the queue for over 2 ms showed the stall: 17 page misses in 3 s, 520 ms together, all in *second* executions, which kept the lock ([optimistic writes](optimistic-writes.md)).
+A trace of the executions that held the queue for over 2 ms showed the stall: 18 page misses in 3 s, 520 ms together, all in *second* executions, which kept the lock ([optimistic writes](optimistic-writes.md)).
 They run on a newer state, so they probably split a leaf that the first execution had only read. A second execution now releases the lock too. The third keeps it, which bounds the work of a statement with random keys.
 
 | Warm-up, alternating | p50 ms | p99 ms | Refusals |
@@ -20,7 +20,7 @@ They run on a newer state, so they probably split a leaf that the first executio
 | Later: release 0.3.0 | 887; 996 | 2,357; 2,349 | 2,270; 2,384 |
 | Later: also the changes below, without the zstd level | 623; 100 | 1,531; 684 | 1,179; 0 |
 
-No build kept up on this busy machine, so the 250 ms were not reproduced. The steady p99 of the next second, which can contain the rest of a backlog, was 178 to 679 ms for the new builds and 123 to 671 for 0.3.0.
+No build kept up on this busy machine, so the 250 ms were not reproduced. The p99 of the steady second that followed was 178 to 679 ms for the new builds and 123 to 671 for 0.3.0.
 The queue's worker spends 30% of its time in SQLite, 18% on encoding and appending, and about 15% on the HTTP requests of its own connections.
 
 ## Many databases
