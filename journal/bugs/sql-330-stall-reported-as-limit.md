@@ -1,4 +1,4 @@
-# A stalled store is reported as the statement's limit (sql-130, fixed)
+# A stalled store is reported as the statement's limit (sql-330, fixed)
 
 - **Found by:** seed 920187 of the simulation. An earlier seed with this symptom had not been traced.
 - **Symptom:** A write of one row got 413 `LIMIT_EXCEEDED`, which tells the client not to repeat it, while the store was slow.
