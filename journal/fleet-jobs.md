@@ -52,6 +52,8 @@ The databases are sleeping forks with one small table, and the nodes have no dis
 
 A migration keeps 3.5 of the nodes' 4 cores busy, and a purge 2.9. Tenants notice both, with a third of a core per node. Nodes with cores of their own were not measured.
 
+A smaller fleet extrapolates worse. With 100 ms between regions, 12,012 databases take 3.1 s in the first listing after a restart and 1.7 s in the next, which is 103 s and 58 s for 400,000. That size itself was not measured.
+
 ## Limits
 
 - A worker that resumes from a pause finishes the actions that it had started. For a `patch`, that can repeat the change after an operator has reverted it.
