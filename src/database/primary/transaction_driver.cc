@@ -111,8 +111,8 @@ Status TransactionDriver::ExecuteAfterUpgrade(ExecutionContext& context) {
   const std::unique_ptr<ConcurrentTransaction> concurrent = std::move(binding_.concurrent);
   // A transaction without a write is serialized at its snapshot, so its end needs no validation.
   const TransactionLog empty_log;
-  const bool needs_log =
-      concurrent->HasWritten() || !StartsWithTransactionEnd(query_.request.program);
+  const bool needs_log = concurrent->HasWritten() ||
+                         !StartsWithTransactionEnd(query_.request.program, host_.GetMaxSqlBytes());
   TransactionUpgrade upgrade(needs_log ? concurrent->GetLog() : empty_log, concurrent->GetAge());
   Status status = scheduler_.ExecuteProgram(context, query_.request.program, &upgrade);
   upgrade.RecordOutcome(primary_.GetStarvationDetector());

@@ -65,13 +65,14 @@ Program MakeBeginImmediate(Program program) {
   return program;
 }
 
-bool StartsWithTransactionEnd(const Program& program) {
+bool StartsWithTransactionEnd(const Program& program, size_t max_sql_bytes) {
   if (program.steps.empty()) return false;
   const Step& step = program.steps.front();
-  // SQLite refuses a kExecute step with a second statement, and any step with a NUL.
+  // SQLite refuses a kExecute step with a second statement, and any step with a NUL or too much
+  // SQL.
   return RunsSql(step) && step.condition.empty() && step.positional_arguments.empty() &&
          step.named_arguments.empty() && !step.sql.contains('\0') &&
-         ClassifyStatement(step.sql) == kEndTransaction &&
+         step.sql.size() < max_sql_bytes && ClassifyStatement(step.sql) == kEndTransaction &&
          (step.kind == Step::Kind::kSequence ||
           ClassifyStatement(SkipStatement(step.sql)) == kEmpty);
 }

@@ -25,7 +25,7 @@ Program MakeBeginImmediate(Program program);
 
 // Whether the first statement of `program` is a COMMIT or ROLLBACK that is certain to end an open
 // transaction without a write.
-bool StartsWithTransactionEnd(const Program& program);
+bool StartsWithTransactionEnd(const Program& program, size_t max_sql_bytes);
 // Whether `program` only describes statements or reads the autocommit flag.
 bool RunsNoStatement(const Program& program);
 
