@@ -53,6 +53,42 @@ Cells are the p99 in ms, at about 14.7 ms of CPU time per `uuid` wake and 13.5 p
 
 A utilization over 100 ms instead of 300 took the applications from 465 to 435 and `uuid` from 581 to 567.
 
+## On real processes
+
+Storms of 19 s with an `idle_timeout` of 10 s, `--previous-periods 100` and `wake_pack_growth_bytes` of 32 MiB. Each row is one run of each build with one seed, one after the other.
+Before is `1b5a944d`, and after is `2157e222` before its last rebase. The target's load per core is 208 wakes/s. Cells are p50 / p99 in ms, CPU ms and attempts per wake.
+
+| Workload | Wakes/s | Before | After |
+|---|---|---|---|
+| `shop` | 208 | 83 / 299; 10.5; 38 | 81 / 278; 10.3; 40 |
+| `chat` | 170 | 116 / 581; 15.7; 47 | 112 / 494; 16.4; 69 |
+| `chat` | 208 | 118 / 617; 14.2; 44 | 130 / 600; 15.4; 56 |
+| `uuid` | 140 | 144 / 682; 19.7; 72 | 158 / 690; 21.1; 78 |
+| `uuid` | 208 | 212 / 984; 17.4; 56 | 193 / 843; 17.0; 62 |
+| Applications | 150 | 244 / 608; 22.9; 83 | 239 / 598; 23.2; 99 |
+| Applications | 208 | 340 / 2,064; 19.3; 71 | 386 / 1,917; 19.9; 66 |
+
+An earlier build with a utilization over 300 ms, against the old rules in one binary, took `chat` at 170/s from 652 to 547, the applications at 150/s from 686 to 663, and **`uuid` at 150/s from 795 to 889**. Its `shop` had 315.
+
+**Only `shop` met its target at the full rate, in one run and by less than the noise.** The real gains are smaller than the model's, and `uuid` and the applications show none that exceeds the spread between runs.
+The store used up to 2.4 of its 3 cores, so a hedge also slowed other GETs, and in one `uuid` run a third of the requests saw a congested link. Whether that explains the difference is not known.
+Not run: 8 cores, an idle machine, the other four schemas, the held-out applications, the spike, the peak, and the scenarios `overload` and `noisy-neighbor`, which the first two rules affect.
+
+## What stands in the way
+
+CPU time, of which no part is large. Shares of the samples:
+
+| Work | `uuid` | `chat` | Applications, while sleeping |
+|---|---|---|---|
+| Attempts: signing, TLS, system calls | 21% | 25% | 25% |
+| Receiving bodies, mostly packs | 13% | 14% | 6% |
+| Handshakes | 4% | 7% | 5% |
+| Passes, with the first decoding of indexes, outlines and pages. Truncated stacks hide up to 7 points more. | 21% | 15% | 13% |
+| Writing the working set pack, in idle time | 1% | 2% | 16% |
+
+At 15.5 ms per `uuid` wake, an attempt took about 50 µs without its body. We found nothing to remove there. In the model, `uuid` misses 500 ms even at 14.9 ms per wake, because its 13 rounds take 455 with free CPU time.
+A sleep is no cheaper. Keeping the compressed frames of fetched table leaves until the sleep would save their encoding, for [14% more bytes](sleep-cost.md) and more cache memory. It was not built.
+
 ## What failed
 
 - **Oldest wake first** was built. In a simultaneous pair, `uuid` had 196 / 765 ms (p50 / p99) with it and 159 / 719 without.
