@@ -66,13 +66,15 @@ Program MakeBeginImmediate(Program program) {
 }
 
 bool StartsWithTransactionEnd(const Program& program, size_t max_sql_bytes) {
+  // A longer text could exceed the connection's memory limit.
+  constexpr size_t kMaxTextBytes = 4096;
   if (program.steps.empty()) return false;
   const Step& step = program.steps.front();
-  // SQLite refuses a kExecute step with a second statement, and any step with a NUL or too much
-  // SQL.
+  if (step.sql.size() >= std::min(max_sql_bytes, kMaxTextBytes)) return false;
+  // SQLite refuses a kExecute step with a second statement, and any step with a NUL.
   return RunsSql(step) && step.condition.empty() && step.positional_arguments.empty() &&
          step.named_arguments.empty() && !step.sql.contains('\0') &&
-         step.sql.size() < max_sql_bytes && ClassifyStatement(step.sql) == kEndTransaction &&
+         ClassifyStatement(step.sql) == kEndTransaction &&
          (step.kind == Step::Kind::kSequence ||
           ClassifyStatement(SkipStatement(step.sql)) == kEmpty);
 }
