@@ -174,6 +174,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Independent check of the fixes of the known issues after 0.3.0](check-of-known-fixes.md)
 - [Independent check of the disk cache and the new wake](check-of-disk-cache-and-wake.md)
 - [Independent attempt to break isolation](check-of-isolation.md)
+- [Second independent check of 0.4.0](second-check-of-0.4.0.md)
 - [Review of the tests that changed after 0.2.0](changed-tests.md)
 - [Shorter and stricter CI](ci-duration.md)
 - [Leads in membership, takeover and the store](leads-cluster.md)

@@ -1,0 +1,7 @@
+# An error names a related database outside a token's prefix (settings-02)
+
+- **Found by:** the [second independent check](../second-check-of-0.4.0.md), which searched each response to a token with a prefix for other names.
+- **Symptom:** A refused change of `allowed_regions` names the fork or source that prevents it.
+- **Cause:** The rule is checked below the layer that knows the token.
+- **Not fixed:** Only a token for both names can create that relation, and an operator needs the name to resolve the conflict.
+- **Tests:** `open/settings-02`.
