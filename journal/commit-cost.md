@@ -21,6 +21,7 @@ They run on a newer state, so they probably split a leaf that the first executio
 | Later: also the changes below, without the zstd level | 623; 100 | 1,531; 684 | 1,179; 0 |
 
 No build kept up on this busy machine, so the 250 ms were not reproduced. The p99 of the steady second that followed was 178 to 679 ms for the new builds and 123 to 671 for 0.3.0.
+A closed loop of 1,024 clients on 200 MB reached 10,034, 10,756 and 10,591 commits a second, alternating with 10,985, 10,578 and 9,524 for 0.3.0. So the offered rate was this machine's capacity for both.
 The queue's worker spends 30% of its time in SQLite, 18% on encoding and appending, and about 15% on the HTTP requests of its own connections.
 
 ## Many databases
@@ -49,4 +50,4 @@ No function has more than 2%, apart from zstd, `memmove` and the kernel's thread
 Together they gain 17 µs, which is less than the noise of the total. **The budget is missed.**
 
 In the peak's mix (`peak --cached --scale 0.008` with 100 reads/s), 321 commits a second added 0.35 cores to the run with one, or 1,100 µs each. That includes the whole cost of the stream's 71 PUTs a second, which a region's node spreads over five times as many commits,
-3 disk reads per commit, and the flushes of sleeps. The commits' p99 was 87 ms there, and 85 ms at `--scale 0.004` with all reads. With both cores saturated by reads it was 138.
+3 disk reads per commit, and the flushes of sleeps. In a profile of that run with its reads and wakes, 1,590 µs per commit, idle threads' wake-ups took 190, zstd 180, SQLite 180 and the thread of the disk's ring 120. The commits' p99 was 87 ms there, and 85 ms at `--scale 0.004` with all reads. With both cores saturated by reads it was 138.

@@ -51,3 +51,15 @@ whenever a setting changes, or a second node wakes the database because its view
 A revocation or deletion that finds no owner would not stop such a transaction's reads either.
 
 Only the model's last row is clearly better. It needs early answers, and log records of an epoch whose claim may be refused and then made again with other commits (C1). It was not built.
+
+## Result
+
+`cold-storm --cached --rate 208` on 4 cores, with all 36 operations. Other work shared the disk, and the later build also reads it in larger batches.
+
+| p50 / p99 ms | 1b5a944d | With three slots |
+|---|---|---|
+| 200 MB, 2,000 wakes, alternating | 31 / 148 | 31 / 127 and 30 / 124 |
+| 2 GB, 3,000 wakes, at different times | 36 / 167 | 39 / 155, and 58 / 187 while the disk waits were twice as long |
+| Its interactive transactions: p50, and the wait of `COMMIT` | 107 to 115; 46 | 87 to 97; 27 |
+
+**D1 is still missed.** Above 120 ms remain the tail of the claim PUT under interactive transactions, and a cascading delete whose 29 ms of disk reads and CPU time precede its claim (p50 92 ms).
