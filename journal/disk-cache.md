@@ -93,6 +93,38 @@ Each p99 rests on the slowest 6 of 571 answers.
 A start with 100,000 files, whose inodes were in the kernel's cache: the node served after 1.0 s, had read every header after 9.6 s, and used 77 MB more memory. 10 TB of whole databases are about 15,000 files.
 The first version waited for the whole scan. A database that woke before its end would have had no cache until its next sleep, so the listing alone now opens the cache, and each header is loaded on demand.
 
+## A larger returning fleet
+
+`SIZE=100MB bench/run returning-fleet --databases 500 --rate 10 --warmup-seconds 280 --seconds 100 --seed 7` at 1b5a944d. It has the default sessions per database, and 22 GB in the store. The three clusters ran at once on 2 cores for their nodes.
+
+| Disk, % of stored bytes | GETs per session | First answer, p50 / p99 ms | p99 of the 32 s windows without aligned timers, from 126 s on |
+|---|---|---|---|
+| 0 | 82.6 | 55 / 458 | 173 to 227 |
+| 25 | 11.3 | 5.4 / 250 | 128 to 192 |
+| 50 (40 used) | 8.2 | 5.4 / 1,632 | 120 to 163 |
+
+A quarter of the bytes leaves 0.14 of the GETs. The earlier 0.23 came from a shorter warm-up, and from heartbeats that were spread over fewer sessions.
+
+The p99 is not halved. Over the whole measurement it belongs to the instant at which 75 timers fire, where three clusters on two cores were overloaded, and the last one refused 18 wakes. That figure says little.
+Without those windows the ratio is about 0.7. Half of the uncached p99 is 100 ms, and a commit alone has a p99 of 95 to 105 ms. A tenth of the first operations are commits, and with half of the bytes at least 9% of the sessions are of databases that are not local.
+
+## The cost of filling
+
+Warm reads were 12% slower right after a start, while copies ran at 128 MiB/s. Beside a wake storm, the first visits' writes took 4% of the CPU time: 1.8% in `pwrite`, 0.6% for its copy, and the rest in maintenance and thread switches.
+The old rule stopped them only once wakes had queued for 40 ms. Now first visits are not kept above a utilization of 50%, and copies slow to 4 MiB/s for each worker. They do not stop, because a node that is busy with misses needs them.
+Running the copies in the scheduler's idle class was tried first, and dropped by reasoning: it does not cover first visits, and a starved GET holds its permits.
+
+`wake-storm --rate 208 --count 4000 --background-commits 400 --background-reads 500` on `shop` with 4 cores, nothing cached, on a loaded machine. Cells are the p99 in ms of wakes / commits, and in parentheses the MB/s written.
+A preloaded library stalled the cache's `openat`, `pwrite` and `unlinkat`, or failed them with `ENOSPC`, for 18 s. It did not stall reads through io_uring. No request failed in any run.
+
+| | No cache | First visits | And copies | Evicting, 256 MiB | Stalled | Full |
+|---|---|---|---|---|---|---|
+| Before | 342 / 120 | 400 / 127 (120); 404 / 127 | 389 / 123 (140) | 326 / 120 (60) | 317 / 116 | 318 / 119 |
+| After | 303 / 118; 312 / 119 | 344 / 129 (32) | 318 / 114 (49) | 342 / 122 (22) | | |
+
+Commits stay within 1.1 times. Wakes are at 1.12, 1.03 and 1.11, where the runs without a cache differ by 1.13, and the run that wrote most was the fastest. So the target is neither shown nor refuted. It needs an idle machine.
+The warm reads were not measured again beside a fill: `reads --databases 250 --keys 64` on 2 cores started no copy during its measurement.
+
 ## Errors without a fault
 
 The benchmarks counted 0.04 to 0.1 disk errors per wake while databases were put to sleep with `drop_cache`, and once 5 errors and 300 misses in a storm. They had two causes.

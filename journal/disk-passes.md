@@ -48,3 +48,36 @@ A 2 GB database has about 30 large layers, and each random page is in another on
 
 A wake reads the bundle once its reads of single indexes have cost as much, at the second one plus one for each 192 KiB. An index is still decoded only when it is needed.
 The bundle has only the large layers, and its fingerprint is a hash of theirs. So it needs no directory and no invalidation, a flush does not rewrite it, and a peer serves it like a layer.
+
+## Measurements
+
+Other cores were compiling and other benchmarks used the disk, so the same binary took at least a fifth more CPU time than on an idle machine. Each pair ran side by side, on 2 cores each, at 90 wakes/s with one seed.
+Databases have 2 GB, and the forks share one copy.
+
+| Workload | Build | p50 / p99 ms | CPU ms | Reads | KB read |
+|---|---|---|---|---|---|
+| `social` and `tracker` | 1b5a944d | 57 / 250 | 17.1 | 82 | 838 |
+| | With the bundle, one submission per batch, and the GET below | 47 / 179 | 15.3 | 67 | 948 |
+| `uuid` | 1b5a944d | 35 / 195 | 12.7 | 71 | 886 |
+| | 67f1ffa0, which also has [other scheduling](wake-scheduling.md). Its storm started about 17 s later. | 33 / 146 | 11.5 | 62 | 1,199 |
+
+The manifest's GET now leaves before the file's header is read, and gets a third immediate attempt if the database is local, since the wake then waits for nothing else.
+Only the number of reads is the bundle's own gain. The three changes were not timed separately: the noise exceeded each one's expected 3 to 8%.
+
+`--cached --rate 208 --count 2500` on 4 cores with an `idle_timeout` of 5 s, one run each on the same loaded machine. The schemas are at f3759171 before its rebase, and the applications at 67f1ffa0.
+
+| | `shop` | `helpdesk` | `metering` | `documents` | `wide` | `chat` | `uuid` | Applications |
+|---|---|---|---|---|---|---|---|---|
+| p50 ms | 24.8 | 28.6 | 25.4 | 26.3 | 30.5 | 26.0 | 37.1 | 34.6 |
+| p99 ms | 96 | 138 | 105 | 125 | 118 | 105 | 281 | 139 |
+| CPU ms | 5.8 | 7.9 | 6.9 | 8.1 | 11.6 | 7.5 | 10.4 | 10.8 |
+| Reads | 26 | 34 | 29 | 32 | 27 | 44 | 71 | 69 |
+
+The disk stalled for over 50 ms in the run of `uuid`, which had 56 timeouts.
+
+## What stands in the way
+
+No item dominates the applications' profile: SQLite with its passes has 16% of the samples, zstd 15%, the submission of reads 11%, and the memory cache about 7%.
+
+- LZ4 on the disk would save about 11% of the CPU time. It needs a third more space, a second index and a transcoding of each copy, so it would cost a returning fleet more misses. Not built.
+- At 70 reads per wake, 833 wakes/s still exceed this disk's 50,000 reads a second.

@@ -62,6 +62,9 @@ From a peer's disk, `uuid` took 57 / 204 ms and 9.9 ms of CPU time. 25 ms of tha
 - Blocks from a peer that has the whole database count as misses but are not written. The peer serves them as fast next time, and the copy that those misses earn would replace them.
 - The benchmark reported that its wakes "were not cold". The server had counted a pass's reads of a disk as GETs, also in `Server-Timing`.
 
+`uuid` at 2 GB then took 42 / 193 ms and 11.7 ms of CPU time, at 208 wakes/s on 4 cores (67f1ffa0, one run on a loaded machine). The node wrote 0.6 KB per wake, and the peer took 4.2 ms for a wake's 75 reads. The target of 150 ms is missed.
+An earlier run, in which a read was still timed in the query's fiber, collapsed to a p99 of 6.5 s with 13 GETs more per wake. The machine was busier then, so that pair does not prove the cause.
+
 ## What the checks found
 
 - A header that was loading while its file was erased restored the summary, and the next save wrote the header again. After `drop_cache` on 401 databases about 40 remained, and counted as returning, so a benchmark's first visits copied 600 MB.
