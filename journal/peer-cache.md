@@ -62,7 +62,7 @@ From a peer's disk, `uuid` took 57 / 204 ms and 9.9 ms of CPU time. 25 ms of tha
 - Blocks from a peer that has the whole database count as misses but are not written. The peer serves them as fast next time, and the copy that those misses earn would replace them.
 - The benchmark reported that its wakes "were not cold". The server had counted a pass's reads of a disk as GETs, also in `Server-Timing`.
 
-`uuid` at 2 GB then took 42 / 193 ms and 11.7 ms of CPU time, at 208 wakes/s on 4 cores (67f1ffa0, one run on a loaded machine). The node wrote 0.6 KB per wake, and the peer took 4.2 ms for a wake's 75 reads. The target of 150 ms is missed.
+`uuid` at 2 GB then took 42 / 193 ms and 11.7 ms of CPU time, at 208 wakes/s on 4 cores (67f1ffa0, one run on a loaded machine). The node wrote 0.6 KB per wake, and the peer took 4.2 ms for a wake's 75 reads. It misses the target of 150 ms, which `shop` meets with 27 / 107 ms and 6.3 ms.
 An earlier run, in which a read was still timed in the query's fiber, collapsed to a p99 of 6.5 s with 13 GETs more per wake. The machine was busier then, so that pair does not prove the cause.
 
 ## What the checks found
