@@ -69,13 +69,16 @@ No run had a crash, a lost write or a wrong answer. These reports were traced to
 | Backups | Restores of pending restores, purges of their sources, and 17 timestamps across a bulk commit, a restore in place, a relocation, an outage and a crash |
 | `allowed_regions` | Replicas, transactions, forks, imports, jobs, a node that was down, and a dead region |
 | Other settings | 60 attempts to write with `read_only`, expirations, protection, retention, and monthly usage across deletions |
+| Damaged backups | 30 flipped, truncated or missing objects gave an error or a right state. A missing segment gives an earlier state, which only `restored_token` shows. |
+| Patch, delete and purge jobs | Each on 90 of 120 databases, with all nodes killed twice while it ran |
+| `max_requests_per_second`, `idle_timeout_ms`, CORS, Hrana 1, `cache_store` with `allowed_regions` | A few requests each |
 | Tokens with a prefix | 57 requests and claims |
 | Default bounds and interim responses | Three drivers read their own writes. Pipelined requests kept their order. |
 | Vector search and `uuid()` | Against a computed oracle, on replicas, after schema changes and in concurrent transactions |
 | Top statements; a migration's key check | Values, revoked tokens and reused names; 24 indirect violations |
 
-**No independent check covered:** the brief's three failures at its numbers, databases of gigabytes on this code, backups at the fleet's size or with damaged objects, real AWS with its credentials, KMS and S3 Express,
-certificate reloads, CORS, Hrana 1, the alerts, `max_requests_per_second`, a database's `idle_timeout_ms`, usage across a month's end, `cache_store` with `allowed_regions`, patch and delete jobs under kills, hidden pauses, and the ORMs.
+**No independent check covered:** the brief's three failures at its numbers, databases of gigabytes on this code, backups at the fleet's size, real AWS with its credentials, KMS and S3 Express,
+certificate reloads, the alerts, usage across a month's end, a restriction's erasure of a copy in `cache_store`, hidden pauses, and the ORMs.
 
 ## Changed tests
 
