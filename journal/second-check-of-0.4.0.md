@@ -15,7 +15,7 @@ All but the last came from reading the code behind a promise, or from irregular 
 | A fork or undeletion of a pending restore showed `restore_pending: false`, although it read from `backup_store`. | Fixed in aeeee6a4 |
 | A live, sleeping database whose backup was deleted during an outage of its bucket got no new one. | Fixed in aeeee6a4 |
 | [A restriction of regions misses deleted relatives](bugs/settings-01-restriction-misses-deleted-fork.md) | Open |
-| [An error names a fork outside a token's prefix](bugs/settings-02-error-names-fork-outside-prefix.md) | Open |
+| [An error names a fork outside a token's prefix](bugs/settings-02-error-names-fork-outside-prefix.md) | Fixed |
 | [A stalled FUSE file system stalls its node](bugs/cache-01-stalled-fuse-disk-stalls-node.md) | Open |
 
 ## Records under faults

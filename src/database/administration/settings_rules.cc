@@ -129,12 +129,14 @@ Status CheckForkRegions(const std::string& fork_name, const DatabasePolicy& fork
 
 Status CheckRelatedDatabases(const AdministrationContext& context, const std::string& name,
                              const Manifest& manifest) {
+  // The other database's name can be outside the prefix of the caller's token.
+  const auto describe_relative = [](DatabaseId id) { return "with id " + id.ToString(); };
   if (const std::optional<ForkOrigin>& origin = manifest.origin) {
     const auto source = context.FindManifest(origin->name);
     if (!source.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(source);
     if (source && source->manifest.database_id == origin->database_id)
-      RETURN_IF_ERROR(
-          CheckForkRegions(name, manifest.policy, origin->name, source->manifest.policy));
+      RETURN_IF_ERROR(CheckForkRegions(
+          name, manifest.policy, describe_relative(origin->database_id), source->manifest.policy));
   }
   if (manifest.policy.allowed_regions.empty()) return {};
   ObjectStore& home = context.node.stores.GetStore(manifest.home_region);
@@ -147,7 +149,8 @@ Status CheckRelatedDatabases(const AdministrationContext& context, const std::st
     if (fork.HasError(ErrorCode::kNotFound)) return {};
     RETURN_IF_ERROR(fork);
     if (fork->manifest.database_id != fork_id) return {};
-    return CheckForkRegions(state.record.name, fork->manifest.policy, name, manifest.policy);
+    return CheckForkRegions(describe_relative(fork_id), fork->manifest.policy, name,
+                            manifest.policy);
   };
   return VisitPins(home, manifest.GetStorageId(), MakeStepContext(), check_fork);
 }
