@@ -89,7 +89,7 @@ sends them to replicas. They no longer do, and that step takes 4.3 ms. In altern
 
 ## Rehearsals and final runs
 
-[docs/performance.md](../docs/performance.md#the-peak) has the final runs. These are the other long or large ones. None had a wrong answer or lost a write.
+The final runs are [below](#final-runs-of-020). These are the other long or large ones. None had a wrong answer or lost a write.
 
 | Build | Run | Wake | Commit | Other results |
 |---|---|---|---|---|
@@ -100,3 +100,47 @@ sends them to replicas. They no longer do, and that step takes 4.3 ms. In altern
 
 Unexplained: the one database that took 2.13 s after a kill in the second final run, although every scan had ended 0.4 s before the lease. The server's timing accounts for 1.17 s of it.
 Also open: when a partition ends, local reads have a p99 of 449 ms for one window, probably from the waiting clients and restarting replicas.
+
+## Final runs of 0.2.0
+
+**The whole peak was not run. At 15% of one region's load, which is 1.25% of it, the wake p99 misses X3.** These are all three 10-minute runs of commit `1615a32`, with default settings and `idle_timeout = 10s`:
+[`LOAD=0.15 FAULTS="kill:1:230 pause:3:430" bench/peak-host`](../docs/benchmarks-peak.md#separate-machines). That is 33,333 databases of 2 GB, 5.2 wakes/s, 18,750 reads/s at one per request, and 500 writes/s, with a kill and a pause of 30 s each.
+
+Six nodes of 4 cores, two generators and the store each had an AMD EPYC VM with [changed TCP settings](peak-failures.md). The network of the store's VM limits the load: it was about 75% busy.
+In the first run, that VM also lost 11% of its time to its host. Latencies are p50 / p99 in ms.
+
+| Id | Measure | Target | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|---|
+| X3 | About 3,150 wakes; their roofline is 75 / 483 | p99 ≤ 500 | 161 / **763** | 129 / **629** | 127 / **604** |
+| X3 | Failed operations, of 12 million | < 6,000 | 31 | 16 | 33 |
+| F1 | Slowest of 17 to 19 databases to write again after the kill, s | p99 ≤ 2 | 1.78 | **2.13** | 1.91 |
+| F1 | Slowest of 9 to 22 after the pause, s | p99 ≤ 4 | 3.67 | 3.47 | 3.73 |
+| C1 | All commits | 55 / 130 | **94 / 285** | **81 / 237** | **79 / 237** |
+| C1 | The 37% that waited for no page | 55 / 130 | **58** / 113 | 51 / 99 | 51 / 98 |
+| | Reads of the working set | | 3.4 / 52 | 2.7 / 22 | 2.6 / 24 |
+| | Cold reads | | 68 / 281 | 58 / 245 | 57 / 247 |
+| | Cores that the nodes used, of 24 | | 6.4 | 6.0 | 6.2 |
+| | Acknowledged writes, all read back | | 319,911 | 308,647 | 310,086 |
+
+No answer was wrong, and the [history checker](../docs/history-checker.md) beside each run found no violation in about 260,000 operations. The faults do not decide the wake p99: it was 612 to 847 before them.
+Page loads of `uuid` and `chat`, with 11 and 14 dependent rounds, were 66 to 96% of the wakes above 500 ms. A survivor took over only a few databases; at a full load it would take several times as many.
+
+### Scaling
+
+Each node gets the same load, so this shows the cost per node and not the maximum throughput. Each row is 2 minutes without faults, and no operation failed. The second is the start of the three runs above.
+
+| Nodes | Regions | Reads/s | Cores per node | Wake | Commit | PUTs/s |
+|---|---|---|---|---|---|---|
+| 3 | 1 | 9,968 | 0.93 | 131 / 621 | 86 / 237 | 190 |
+| 6 | 1 | 19,170–19,977 | 1.03–1.07 | 128–149 / 596–780 | 79–87 / 233–268 | 394–402 |
+| 12 | 2 | 36,601 | 1.03 | 129 / 596 | 80 / 231 | 728 |
+| 18 | 3 | 57,422 | 1.11 | 132 / 688 | 83 / 239 | 1,160 |
+
+**C3 is extrapolated, and missed with more than 28 nodes.** A busy node makes up to 73 PUTs/s for its log and heartbeat, and an awake period makes 4.6. The whole peak therefore needs 1,900 PUTs/s plus 73 per node:
+4,500 with three nodes per region, against the target of 4,000.
+
+### A partition
+
+The run with 18 nodes continued with one region and its bucket cut off from the others for 30 s. Only reads from other regions failed: 88,099, or 0.72% of the run's operations.
+No wake, write or local read failed, no database was taken over, every write was read back, and the history checker found no violation.
+In the 10 s in which the partition ended, the local reads' p99 was 449 ms. Afterwards all latencies were normal.

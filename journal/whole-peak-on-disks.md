@@ -8,3 +8,92 @@ One machine of 32 cores carries one region, and its one virtual disk makes about
 2. Where does the time of a typical wake and of the slowest 1% go at that size, and what do the machines do meanwhile?
 
 A VM's network carries about 30,000 requests/s, so 1.5 million reads/s need about 96 nodes and as many generators. The rig is first tried with two regions, the fewest that have remote reads.
+
+## Result
+
+**X3 is missed by far.** The whole peak's rates were offered for 10 minutes, and two thirds were served. Four regions of twelve collapsed in the first minute, before any fault, and never recovered.
+No answer of 950 million requests was wrong. The largest share that held is two regions, a sixth of the peak, and it also misses the latency target.
+
+The limit of a wake from disk is one hedged store request: 20 / 56 ms (p50 / p99) for a read, and 35 / 116 for the tenth that write ([how that is counted](one-round-wake.md#the-claims-tail)).
+The limit of the CPU is the budget of 8.3 cores per region, or 66 µs per read with all other work included.
+
+| Wakes, mean ms by cause | Latency | Generator | Network, retries | Open | Pages | CPU | Commit | Other in the node | Retried |
+|---|---|---|---|---|---|---|---|---|---|
+| **Limit,** p50; p99 | 21; 56 to 116 | | | | | | | | |
+| **Whole peak,** p45 to p55 | 184 | 3 | 44 | 9 | 26 | 5 | 15 | 81 | 0% |
+| Up to p90 | 2,628 | 2 | 2,448 | 17 | 20 | 3 | 22 | 117 | 25% |
+| Slowest 1% | 13,740 | 1 | 12,875 | 48 | 59 | 0 | 546 | 212 | 96% |
+| **Its eight surviving regions,** p45 to p55 | 88 | 2 | 18 | 3 | 13 | 4 | 8 | 41 | 0% |
+| Up to p90 | 110 | 2 | 24 | 5 | 15 | 4 | 8 | 52 | 0% |
+| Slowest 1% | 6,891 | 1 | 5,347 | 220 | 537 | 3 | 202 | 580 | 90% |
+| **Two regions,** 60 s before their faults, p45 to p55 | 58 | 5 | 13 | 2 | 7 | 4 | 4 | 24 | 0% |
+| Up to p90 | 64 | 6 | 17 | 1 | 9 | 4 | 5 | 22 | 0% |
+| Slowest 1% | 1,105 | 12 | 191 | 8 | 689 | 17 | 9 | 178 | 0% |
+
+These are the `Server-Timing` headers of every wake. "Other" is the wait for the GET that verifies the cached manifest, and run queues. We did not separate the two.
+A failed wake counts with the time at which its client stopped, about 10 to 13 s. The wake p50 / p99 was 180 / 12,616, 88 / 3,557 and 58 / 780.
+
+| What the machines did, in cores of 8 | wakedb, user | wakedb, kernel | Tunnel | Rest of the VM | Stolen | Idle | Disk reads/s; busy |
+|---|---|---|---|---|---|---|---|
+| A node of a surviving region, about 11,000 reads/s | 2.4 | 0.9 | 0.8 | 1.3 | 0.2 | 2.4 | 7,100; 38% |
+| A node of three of the collapsed regions | 0.7 | 0.5 | 0.7 | 1.0 | 0.3 | 4.9 | 200; 2% |
+| The store of a surviving region | 3.0 | 1.0 | 0.8 | 1.0 | 0.1 | 2.1 | |
+| The store of those collapsed regions | 1.8 | 0.5 | **0.98** | 1.2 | 0.1 | 3.4 | |
+
+The counters are the kernel's, sampled every 10 s. The tunnel is one thread, and "rest" is mostly its other half. In a profile of one node in the two-region run, wakedb's time was 68% computing,
+14% sockets, 7% disk submission, 8% interrupts and 3% other system calls. That is about 300 µs per read, 4.5 times the budget. [The same mix](peak-reads.md) takes 115 to 157 µs on one machine's loopback.
+
+### Why the last were last
+
+| Run | The slowest 1% | Evidence |
+|---|---|---|
+| Whole peak | Waiting for a collapsed region's store | The four regions have 99.7% of the failed wakes. Their nodes were 60% idle. |
+| Surviving regions | A fault: the lost disk | Region r4 has over 60% of them, and its emptied node 27%, with 1% of all wakes. That region's p99 was 10.3 s, and its store came close to collapse. |
+| The same | Unexplained, without a fault | r8 has about 20%, and a p99 of 6.1 s. Its store retransmitted 590 segments a second, against 40 to 280 in the calmer regions. The other six have 579 to 1,829 ms. |
+| Two regions | An empty disk, 62%, and a slower machine, 38% | One node had lost its disk in an earlier run. Another lost 3.3 of 8 cores to its host. The other 22 nodes had none of the slowest 1%. |
+
+## What stands in the way
+
+1. **Connections grow with nodes × workers × regions.** Each worker has a pool for each bucket, keeps spares for its recent peak, and replaces them after 4 s idle.
+   A healthy store got 2,000 to 2,500 TLS handshakes a second for about 5,000 requests, and held 12,000 to 18,000 connections. A node opened 260 a second, against 9 at half the load in two regions.
+   This took each store's tunnel to 71 to 87% of its one core. Amazon S3 has no such tunnel, but the nodes pay for the handshakes too. Not tried: one pool per remote bucket, without spares.
+2. **Overload feeds itself.** Once a tunnel saturates, attempts time out, which closes their connections and discards their bytes. Leases lapse, nodes take each other over and read logs, and replicas restart and fetch packs again.
+   A collapsed store still made 900 to 2,600 handshakes a second and sent 70 to 190 MB/s, with about 2,500 retransmissions a second, and completed 30 to 130 PUTs a second instead of 950.
+   The fleet fetched 381 packs of each kind a second, where 83 replicas a second should start. The counters are measured, and the chain of causes is inferred from them and from one node's log.
+3. **A replica fetches every page of a read that it has forwarded,** from another region, though a cold read rarely repeats. That is about three quarters of all GETs, and what keeps those pools in use.
+   Not tried: warm a large database's read only at its second miss.
+4. **A lost disk is refilled at the full write rate,** 107 MB/s per node, which slows the store and peers that its own misses need. Here every fork is pinned and counts in full, so the refill never ends.
+   The [pacing of fills](disk-cache.md) landed after these runs.
+5. **Nothing moves work away from a slow machine** that still answers its health checks.
+
+## Runs
+
+Each is a single run on AMD EPYC VMs whose speeds differ up to twofold, with `tcp_congestion_control=cubic`, a `tcp_rmem` of 4 MiB and no slow start after idle. The forks start on disk, and share one physical copy there.
+The first five rows are two regions 40 ms apart. None had a wrong answer, and each of them read back every acknowledged write.
+
+| Code | Nodes × cores | Load | Seconds | Wake p50 / p99 | Failed | Store bytes out, MB/s | What it showed |
+|---|---|---|---|---|---|---|---|
+| 1b5a944d | 16 × 4 | 1 | 60 | 159 / 10,469 | 60% | 783 | The tunnel and its helpers take 1.2 of 4 cores. |
+| 1b5a944d | 16 × 4 | 0.5 | 60 | 132 / 3,959 | 9.2% | 966 | Replicas copy whole layers between regions. |
+| With the price of a transfer | 16 × 4 | 0.5 | 60 | 79 / 1,015 | 1.5% | 74 | That change's own gain |
+| The same | 24 × 8 | 1 | 180, three faults | 245 / 4,765 | 0.95% | 220 | Stores of 4 cores on disks took over 1 s per PUT. The history checker found no violation in 141,847 operations. |
+| The same, stores of 8 cores in memory | 24 × 8 | 1 | 90, a kill and a store path | 63 / 1,577 | 0.064% | 290 | Writes resumed after 3.5 s at the median, and 8.1 s at most. |
+| 6f7c8565, 12 regions | 131 × 8 | 1 | 600, three faults | 180 / 12,616 | 33% | 1,060 | Above |
+
+The last run had 84 generators of 4 cores, and left out the 6 of 138 VMs with the most stolen time. One node did not start. It differs from X3 in three ways:
+
+- **It had 263,000 databases,** as many as wake in it. The catalog's store made only 1,100 forks a second, with 4,000 handshakes a second, and at a concurrency of 10,000 the forks timed out.
+- **The history checker did not run:** it could not create its database in a collapsed region.
+- **Only 6.3 of 17.8 million acknowledged writes were read back,** since a patched generator stopped that after 50 s. None of those was missing. Each error was a timeout or an overloaded store.
+
+### The price of a transfer
+
+A layer was copied once its misses had cost as many GETs as the copy, one per 4 MiB. From another region those 4 MiB also cost $0.00008, as much as 128 misses with their bytes.
+So each replica that lived for 18 s began to copy its 2 GB database: 43 to 60 MB/s per node, which filled the disks in minutes. For the whole peak that would be $300 to $400 an hour of transfer.
+No run on one region could show it. The price now includes the transfer beyond a database's first 128 MiB, so that a small one still becomes local within seconds.
+
+### Wrong guesses
+
+- We sized the rig from 128 µs per read on loopback. These VMs need twice that, and as much again for the tunnel.
+- We expected two regions to prove the rig. They have the same load per node and per store, but a sixth of the connections per store, and that decided the result.
+- One run was lost because its forks had not been created. It showed that each request for a missing database costs about two GETs: 57,000 a second.
