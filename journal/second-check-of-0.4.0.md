@@ -17,6 +17,8 @@ All but the last came from reading the code behind a promise, or from irregular 
 | [A restriction of regions misses deleted relatives](bugs/settings-01-restriction-misses-deleted-fork.md) | Open |
 | [An error names a fork outside a token's prefix](bugs/settings-02-error-names-fork-outside-prefix.md) | Fixed |
 | [A stalled FUSE file system stalls its node](bugs/cache-01-stalled-fuse-disk-stalls-node.md) | Open |
+| A restore whose node crashes keeps the purge of its source pending for 24 h. | Open, without a script |
+| A job does not retry a database whose bucket is unreachable. | Open, without a script |
 
 ## Records under faults
 

@@ -103,10 +103,11 @@ Status DiskSetup::CreatePinnedFork(const std::string& name, const std::string& s
 Status DiskSetup::WaitForForks(size_t source_count, size_t fork_count) const {
   const size_t file_count =
       source_count * nodes_.size() + fork_count * std::min(kCopyCount, nodes_.size());
+  // A node may drop the notice of a pin, and such a fork then starts without its files.
+  const size_t min_file_count = file_count - file_count / 200;
   spdlog::info("waiting_for_disks file_count={}", file_count);
   return WaitForMetric("wakedb_disk_cache_databases", [&](std::span<const double> counts) {
-    // A node may drop the notice of a pin, and such a fork then starts without its files.
-    return std::reduce(counts.begin(), counts.end()) >= file_count - file_count / 200;
+    return std::reduce(counts.begin(), counts.end()) >= min_file_count;
   });
 }
 
