@@ -63,3 +63,8 @@ Only the model's last row is clearly better. It needs early answers, and log rec
 | Its interactive transactions: p50, and the wait of `COMMIT` | 107 to 115; 46 | 87 to 97; 27 |
 
 **D1 is still missed.** Above 120 ms remain the tail of the claim PUT under interactive transactions, and a cascading delete whose 29 ms of disk reads and CPU time precede its claim (p50 92 ms).
+
+## A crash that only fresh seeds found
+
+One of 19,200 simulation seeds aborted a node. If a hedge's slot took a queued record above `max_repeated_bytes`, the next hedge had nothing to repeat and failed a check.
+That needs a `target_segment_bytes` below half of that setting, so the defaults cannot reach it. The loop now asks the pipeline whether anything is left to repeat.

@@ -38,7 +38,7 @@ Status SegmentPipeline::QueueRecord(const std::shared_ptr<AppenderState>& append
 }
 
 SegmentBatch SegmentPipeline::StartSlot() {
-  WAKEDB_CHECK(IsWindowOpen() && (!queue_.empty() || repeatable_bytes_ > 0));
+  WAKEDB_CHECK(CanStartSlot() || CanRepeatSlot());
   SegmentBatch batch{.header = {.stream_id = stream_id_,
                                 .slot = GetNextSlot(),
                                 .confirmed_watermark = confirmed_watermark_,

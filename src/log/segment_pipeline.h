@@ -58,8 +58,8 @@ class SegmentPipeline {
       : stream_id_(stream_id), options_(options) {}
 
   Status QueueRecord(const std::shared_ptr<AppenderState>& appender, RecordRef record);
-  // Assigns the oldest queued records to the next slot. Requires an open window, and records to
-  // assign or to repeat.
+  // Assigns the oldest queued records to the next slot. Requires CanStartSlot() or
+  // CanRepeatSlot().
   SegmentBatch StartSlot();
   // Returns the appenders whose confirmed LSN rose.
   std::vector<Confirmation> ConfirmSlot(SlotNumber slot);
@@ -71,6 +71,7 @@ class SegmentPipeline {
 
   bool IsWindowOpen() const { return GetNextSlot() < confirmed_watermark_ + options_.window; }
   bool CanStartSlot() const { return !queue_.empty() && IsWindowOpen(); }
+  bool CanRepeatSlot() const { return repeatable_bytes_ > 0 && IsWindowOpen(); }
   // Whether less than half of the window is in use.
   bool HasSpareSlots() const { return GetNextSlot() < confirmed_watermark_ + options_.window / 2; }
   bool HasFullSegment() const { return queued_bytes_ >= options_.target_segment_bytes; }

@@ -239,7 +239,7 @@ class PipelinedWriter final : public StreamWriter,
           expects_repetition ? interval * options_.window / kHedgeWindowDivisor : Duration();
       SpawnSlotWrite(std::move(batch), min_hedge_interval);
       if (!is_hedged || !expects_repetition) continue;
-      for (size_t count = 0; count < kHedgeSlotCount && pipeline_.IsWindowOpen(); ++count)
+      for (size_t count = 0; count < kHedgeSlotCount && pipeline_.CanRepeatSlot(); ++count)
         SpawnSlotWrite(pipeline_.StartSlot(), min_hedge_interval);
     }
   }

@@ -144,6 +144,21 @@ TEST(StreamWriterTest, A6HedgedRecordIsConfirmedAndRecoveredFromAnyOfItsSlots) {
   }
 }
 
+TEST(StreamWriterTest, A6EndsTheHedgesOfARecordThatALargeOneHasDisplaced) {
+  RunLogTest(
+      [](LogHarness& log) {
+        LoggedDatabase& hedged = log.AddDatabase(/*hedges_first_record=*/true);
+        LoggedDatabase& other = log.AddDatabase();
+        ASSERT_OK(hedged.AppendRecord());
+        ASSERT_OK(other.appender->AppendRecord(MakeRecord(other.id, 1, 128 * kKiB)));
+        SleepFor(20ms);
+        EXPECT_EQ(hedged.confirmed_lsn, 1);
+        EXPECT_EQ(other.confirmed_lsn, 1);
+        EXPECT_EQ(log.writer->GetNextUnattemptedSlot(), 2);
+      },
+      {.window = 8, .target_segment_bytes = 1, .max_repeated_bytes = 64 * kKiB});
+}
+
 TEST(StreamWriterTest, A6HedgesNoRecordOnceHalfTheWindowIsInUse) {
   RunLogTest([](LogHarness& log) {
     log.BlockWriterSlot(0);
