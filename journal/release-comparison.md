@@ -111,3 +111,67 @@ alternate with release 0.2.0 (`9303804`). Elsewhere it is the median of three ru
 - 0.1.0 is overloaded in W7, P1 and X1, and beside cold scans it takes 10 s even without the noise, so those ratios understate its delay.
 - In X2 the capacity of 0.1.0 is 16,410 reads/s against 31,874. It has no [sandbox](../docs/sandbox.md), and serves more warm reads per core.
 - W6's builds did not alternate.
+
+## 0.3.0 against 439c70f7
+
+N1 is a wake with nothing cached: p99 ≤ 500, and ≤ 280 for `shop`. D1 is a wake from the node's [disk cache](../docs/disk-cache.md), with nothing in memory: p50 ≤ 30, p99 ≤ 120 and CPU ≤ 8 ms.
+**N1 is missed, except in one run of `shop`. D1 is met only by `shop`, in two runs of three.**
+
+Each cell has all three runs, alternating between `f749712` (0.3.0, which has no disk cache) and `439c70f7` (shortly before 0.4.0). Costs are per wake. No request in these runs failed or was retried.
+
+| Workload | Release, target | p50 | p99 | CPU ms | GETs | MB from the store | $ per million | Disk reads |
+|---|---|---|---|---|---|---|---|---|
+| `shop` | 0.3.0, N1 | 81.8, 79.7, 81.8 | **341**, **333**, **333** | 7.53, 7.63, 8.00 | 28.9, 28.1, 28.8 | 2.26, 2.25, 2.26 | 20.2, 20.1, 20.3 |  |
+| `shop` | 0.4.0, N1 | 80.7, 81.5, 79.2 | **292**, 279, **289** | 8.71, 8.56, 8.33 | 36.7, 37.0, 35.1 | 2.31, 2.32, 2.29 | 20.6, 20.7, 20.0 | 0, 0, 0 |
+| `shop` | 0.4.0, D1 | 24.8, 24.6, 24.2 | **131**, 106, 106 | 4.56, 4.26, 4.33 | 2.41, 2.35, 2.35 | 0.012, 0.008, 0.008 | 6.94, 6.94, 6.87 | 37.6, 37.3, 38.5 |
+| `uuid` | 0.3.0, N1 | 155, 160, 161 | **751**, **759**, **768** | 15.4, 15.7, 16.0 | 54.3, 53.8, 52.4 | 3.66, 3.64, 3.65 | 30.5, 30.3, 29.7 |  |
+| `uuid` | 0.4.0, N1 | 158, 156, 156 | **734**, **747**, **755** | 15.4, 15.6, 15.5 | 55.1, 55.0, 54.5 | 3.65, 3.70, 3.65 | 28.0, 28.0, 27.8 | 0, 0, 0 |
+| `uuid` | 0.4.0, D1 | No result | | | | | | |
+| Applications | 0.3.0, N1 | 264, 256, 272 | **675**, **644**, **747** | 17.4, 17.7, 17.2 | 63.6, 63.5, 64.2 | 1.91, 1.96, 2.03 | 36.2, 37.2, 36.2 |  |
+| Applications | 0.4.0, N1 | 245, 250, 259 | **573**, **602**, **625** | 17.1, 16.8, 17.8 | 64.2, 64.4, 64.2 | 2.07, 2.04, 1.96 | 33.5, 33.1, 33.8 | 0, 0, 0 |
+| Applications | 0.4.0, D1 | **31.8**, **32.0**, **31.7** | **163**, **160**, **160** | **8.94**, **9.29**, **9.10** | 2.31, 2.32, 2.32 | 0.004, 0.004, 0.004 | 7.65, 7.61, 7.55 | 88.7, 86.5, 83.7 |
+
+The node has 8 pinned cores of a 32-core AMD EPYC VM, and gets 417 wakes/s for 20 s, from manifests without an owner. With an `idle_timeout` of 10 s, sleeps overlap the storm's second half.
+The costs leave out the sleeps after the storm. The generator's p99 lateness was under 0.8 ms. Serial rounds are omitted: [their counter changed](row-prediction.md), so those of the two commits are not comparable.
+
+    export NODES=1 TMPDIR=/dev/shm NODE_CPUS=0-7 STORE_CPUS=16-27 GENERATOR_CPUS=28-31 WAKEDB_MEMORY_LIMIT=26GiB WAKEDB_IDLE_TIMEOUT=10s
+    SCHEMA=shop bench/run wake-storm --previous-periods 200 --count 8340 --threads 2
+    bench/run cold-storm --count 8340 --threads 2    # Applications
+    # For D1, export WAKEDB_CACHE_BYTES=16GiB and add --cached.
+
+- For N1 on 0.4.0, the disk cache of 2 GiB, the default of `wakedb dev`, is on and has none of the databases. One run of the applications had 2 disk hits in 8,340 wakes, and the others had none.
+- For D1, the forks share one physical copy on disk, but no memory. The `shop` run with a p99 of 131 had 5 disk cache errors and about 300 misses, whose cause is unknown. The other D1 runs had neither.
+- All three D1 runs of `uuid` were stopped by a timeout of 230 s, which included set-up. In the third, the storm had started; for the others that is unknown.
+- These short storms do not reproduce the [overload by the applications' queries](../docs/performance.md#applications-sql-on-cold-databases) in a storm of 60 s, even on 0.3.0. They do not show that it is fixed.
+- Not measured: the five other schemas, the held-out applications, 20 GB databases, storms of 60 s, and the disk's own latency and rate.
+
+## Further columns of the runs of 67f1ffa0
+
+The latencies and the method are in [the manual](../docs/performance.md#release-040).
+
+| Workload | Release, target | Retries | Generator's p99 lateness, ms | Store's busy cores of 6 | KB written to disk |
+|---|---|---|---|---|---|
+| `shop` | 0.3.0, N1 | 0, 0, 0 | 1.01, 0.26, 0.26 | 3.40, 3.46, 3.34 |  |
+| `shop` | 0.4.0, N1 | 0, 0, 0 | 4.92, 0.22, 0.23 | 3.57, 3.73, 3.73 | 255, 293, 293 |
+| `shop` | 0.4.0, D1 | 0, 0, 0 | 1.20, 0.26, 0.28 | 0.39, 0.34, 0.33 | 6.91, 7.02, 6.80 |
+| `uuid` | 0.3.0, N1 | 2, 0, 0 | 2.98, 0.34, 0.35 | 4.89, 4.91, 4.84 |  |
+| `uuid` | 0.4.0, N1 | 33,438, 0, 0 | 11.1, 0.36, 0.35 | 3.87, 4.88, 5.24 | 84.3, 24.8, 16.5 |
+| `uuid` | 0.4.0, D1 | 0, 0, 0 | 2.80, 0.37, 0.43 | 0.39, 0.31, 0.33 | 6.83, 6.80, 6.71 |
+| Applications | 0.3.0, N1 | 0, 24, 3 | 2.63, 0.25, 0.34 | 4.15, 4.20, 4.39 |  |
+| Applications | 0.4.0, N1 | 19,606, 0, 76 | 8.31, 0.26, 0.24 | 3.54, 5.06, 4.96 | 28.3, 36.7, 53.2 |
+| Applications | 0.4.0, D1 | 0, 0, 0 | 2.84, 0.31, 0.33 | 0.48, 0.38, 0.40 | 7.41, 7.57, 10.8 |
+| `chat` | 0.3.0, N1 (round 3) | 0 | 0.33 | 4.81 |  |
+| `chat` | 0.4.0, N1 | 0, 0, 0 | 1.63, 0.30, 0.29 | 4.19, 4.73, 3.50 | 23.7, 62.5, 140 |
+| `chat` | 0.4.0, D1 (round 1) | 0 | 0.25 | 0.29 | 6.97 |
+| Held-out applications | 0.4.0, N1 (round 1) | 63,589 | 14.8 | 2.44 | 128 |
+| Held-out applications | 0.4.0, D1 (round 1) | 0 | 0.18 | 0.44 | 10.3 |
+| `helpdesk` | 0.4.0, N1 (round 1) | 15,456 | 12.1 | 2.44 | 76.2 |
+
+### Reads and commits of 0.3.0
+
+One run each, on the 8-core cluster above with the default `idle_timeout`. There is no matching run of 0.4.0. No request failed.
+
+| Command | Result |
+|---|---|
+| `reads --databases 500 --keys 64 --seconds 6 --threads 2` (round 2) | 107,703 reads/s, or 22,118 per core, with the generator saturated; p99 of 1.69 at half that load |
+| `commits --databases 500 --rate 1667 --keys 16 --threads 2` (round 1) | p50 51.0, p99 94.6, 77.5 PUTs/s |

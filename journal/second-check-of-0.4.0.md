@@ -62,6 +62,8 @@ No run had a crash, a lost write or a wrong answer. These reports were traced to
 
 **The checker can fail.** It rejected 13 mutations of a real record, one for each of 13 rules. Each search found the markers of live databases on disks, and in the buckets and backups that it covered.
 
+Three more runs on 487cc7df had 30,887 requests: mixed faults with dead regions, a rolling upgrade, and MinIO. None lost a write or gave a wrong answer.
+
 ## Other scripts
 
 | Subject | Cases |
