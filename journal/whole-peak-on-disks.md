@@ -73,7 +73,7 @@ The first five rows are two regions 40 ms apart. None had a wrong answer, and ea
 
 | Code | Nodes × cores | Load | Seconds | Wake p50 / p99 | Failed | Store bytes out, MB/s | What it showed |
 |---|---|---|---|---|---|---|---|
-| 1b5a944d | 16 × 4 | 1 | 60 | 159 / 10,469 | 60% | 783 | The tunnel and its helpers take 1.2 of 4 cores. |
+| 1b5a944d | 16 × 4 | 1 | 60 | 159 / 10,469 | 60% | 783 | The tunnel and its kernel threads take 1.2 of 4 cores. |
 | 1b5a944d | 16 × 4 | 0.5 | 60 | 132 / 3,959 | 9.2% | 966 | Replicas copy whole layers between regions. |
 | With the price of a transfer | 16 × 4 | 0.5 | 60 | 79 / 1,015 | 1.5% | 74 | That change's own gain |
 | The same | 24 × 8 | 1 | 180, three faults | 245 / 4,765 | 0.95% | 220 | Stores of 4 cores on disks took over 1 s per PUT. The history checker found no violation in 141,847 operations. |
