@@ -157,16 +157,19 @@ TEST(AllowedRegions, BindsForksAndUndeletedDatabases) {
     constexpr ErrorCode kCode = ErrorCode::kInvalidArgument;
     const Regions regions = {"eu", "us"};
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-    ASSERT_OK(CreateFork(cluster, "early", {}));
-    EXPECT_ERROR(UpdateSettings(cluster, {.allowed_regions = regions}), kCode, "fork early");
+    const DatabaseId fork_id = CreateFork(cluster, "early", {}).value().token.database_id;
+    EXPECT_ERROR(UpdateSettings(cluster, {.allowed_regions = regions}), kCode,
+                 "fork with id " + fork_id.ToString());
     ASSERT_OK(UpdateSettings(cluster, {.allowed_regions = Regions{"us"}}, "early"));
-    ASSERT_OK(UpdateSettings(cluster, {.allowed_regions = regions}));
+    const DatabaseId source_id =
+        UpdateSettings(cluster, {.allowed_regions = regions}).value().token.database_id;
+    const std::string source = "source with id " + source_id.ToString();
 
     EXPECT_ERROR(CreateFork(cluster, "fork", {.primary_region = "ap"}), kCode, "allowed_regions");
     EXPECT_EQ(CreateFork(cluster, "fork", {}).value().policy.allowed_regions, regions);
     for (const Regions& wider : {Regions(), Regions{"ap", "us"}}) {
       EXPECT_ERROR(CreateFork(cluster, "wide", {.allowed_regions = wider}), kCode, "source db");
-      EXPECT_ERROR(UpdateSettings(cluster, {.allowed_regions = wider}, "fork"), kCode, "source db");
+      EXPECT_ERROR(UpdateSettings(cluster, {.allowed_regions = wider}, "fork"), kCode, source);
     }
     ASSERT_OK(cluster.DeleteDatabase("us-0", "fork", /*purges=*/false));
     EXPECT_EQ(cluster
@@ -175,8 +178,7 @@ TEST(AllowedRegions, BindsForksAndUndeletedDatabases) {
                   .value()
                   .policy.allowed_regions,
               regions);
-    EXPECT_ERROR(UpdateSettings(cluster, {.allowed_regions = Regions()}, "fork"), kCode,
-                 "source db");
+    EXPECT_ERROR(UpdateSettings(cluster, {.allowed_regions = Regions()}, "fork"), kCode, source);
   });
 }
 
