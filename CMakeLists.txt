@@ -4,6 +4,7 @@ project(wakedb VERSION 0.4.0 LANGUAGES C CXX)
 set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+set(CMAKE_STRIP ${PROJECT_SOURCE_DIR}/packaging/strip-executable)
 set(WAKEDB_SANITIZE "" CACHE STRING "Value of -fsanitize")
 
 # g++ 12 reports false positives for -Wrestrict in std::string (GCC bug 105329).

@@ -7,8 +7,8 @@ export PRESET ?= release
 export CCACHE_BASEDIR = $(CURDIR)
 export CCACHE_NOHASHDIR = 1
 
-.PHONY: build configure run tarball package typescript ctest test releases test-slow sanitize \
-  guest-header lint
+.PHONY: build configure optimize run tarball package typescript ctest test releases test-slow \
+  sanitize test-frameworks guest-header lint
 
 build: configure
 	cmake --build build/$(PRESET) -j $(JOBS) --target wakedb
@@ -17,12 +17,17 @@ configure:
 	scripts/install-dependencies build
 	cmake --preset $(PRESET) --log-level=WARNING
 
+# Lays out the code of build/release/wakedb for a profile, which saves CPU time.
+optimize: build
+	scripts/install-dependencies optimize
+	cmake --build build/$(PRESET) -j $(JOBS) --target wakedb-bench
+	scripts/optimize-binary build/$(PRESET)
+
 run: build
 	build/$(PRESET)/wakedb dev
 
 # WITH_BENCH=1 adds wakedb-bench.
-tarball: build
-	$(if $(WITH_BENCH),cmake --build build/$(PRESET) -j $(JOBS) --target wakedb-bench)
+tarball: optimize
 	packaging/build-tarball build/$(PRESET) build/packages
 
 package: tarball
@@ -59,6 +64,13 @@ releases: configure
 
 test-slow: build typescript releases
 	npm run test:slow
+
+# Not in .ci/run, because the installation takes about 100 s and 1 GB.
+test-frameworks: build typescript tests/frameworks/node_modules/.package-lock.json
+	npm test --prefix tests/frameworks
+
+tests/frameworks/node_modules/.package-lock.json: tests/frameworks/package-lock.json
+	npm ci --prefix tests/frameworks --ignore-scripts --no-audit --no-fund
 
 sanitize:
 	$(MAKE) ctest PRESET=asan

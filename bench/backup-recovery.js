@@ -12,6 +12,8 @@ import { parseArgs } from "node:util";
 import { importDatabase, sendAdminRequest } from "../tests/e2e/support/api.js";
 import { findFreeAddress, waitUntil, WAKEDB_PATH } from "../tests/e2e/support/processes.js";
 
+const FIRST_BACKUP_TIMEOUT_MS = 600_000;
+
 const { values: options } = parseArgs({
   options: {
     dataset: { type: "string" },
@@ -84,7 +86,8 @@ for (const name of names.slice(1))
   await sendAdminRequest(node, "PUT", `databases/${name}`, { fork_from: { database: names[0] } });
 for (const name of options["without-backup"] ? [] : names) {
   const inspectDatabase = () => sendAdminRequest(node, "GET", `databases/${name}`);
-  await waitUntil(name, async () => (await inspectDatabase()).backup_status.state === "active");
+  const isBackupActive = async () => (await inspectDatabase()).backup_status.state === "active";
+  await waitUntil(name, isBackupActive, FIRST_BACKUP_TIMEOUT_MS);
 }
 const initialStatistics = await readBackupStatistics();
 console.log(`first backups: ${initialStatistics.put_bytes} bytes`);

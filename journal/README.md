@@ -37,6 +37,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Wake packs](wake-pack.md)
 - [The order and deadline of wakes](wake-admission.md)
 - [Scheduling a wake storm, and hedging by CPU headroom](wake-scheduling.md)
+- [Wakes on busy cores: the backlog, spread fetches, and what remains](wake-limits.md)
 - [Page outlines](page-outlines.md)
 - [Predicting rows from an index's dividers, and counting rounds](row-prediction.md)
 - [Runahead](runahead.md)
@@ -67,6 +68,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [The CPU time of a GET, and preallocated memory](get-path.md)
 - [Store connections and the cost of a GET](store-connections.md)
 - [Congestion control on the link to the store](store-congestion.md)
+- [Store connections in a fleet, and overload of one bucket](store-overload.md)
 - [The store scheduler under overload](store-scheduler.md)
 - [A store profile that behaves like S3](s3-profile.md)
 - [The S3 client against Amazon's documentation](s3-review.md)
@@ -135,6 +137,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Batched system calls, and one owning core per database](batched-io.md)
 - [The warm read path](warm-path.md)
 - [The CPU time of a read at the peak](peak-reads.md)
+- [What each kind of read costs, code layout and huge pages](read-accounting.md)
 - [The stall of warm reads on one thread](read-stall.md)
 - [Page faults and the allocator](allocator.md)
 - [Admission control](admission-control.md)
@@ -142,6 +145,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Large peer messages](large-peer-messages.md)
 - [One memory budget for requests, log tails and transfers](memory-budget.md)
 - [Isolating a tenant that uses much CPU](tenant-isolation.md)
+- [Cold scans of many databases stopped the admission of reads](cold-scan-isolation.md)
 
 ## Benchmarks and measurements
 
@@ -156,8 +160,11 @@ Each entry records one design decision: the problem, the options that were tried
 - [The full morning peak](full-peak.md)
 - [One region's peak with a kill and a pause](peak-failures.md)
 - [The whole peak from disks: where the time goes](whole-peak-on-disks.md)
+- [When a replica fetches the pages of a read that it has forwarded](replica-warming.md)
 - [What the fixes of 0.3.0 cost together](cost-of-fixes.md)
 - [Releases 0.1.0, 0.2.0 and 0.3.0 compared](release-comparison.md)
+- [The figures before the final runs of 0.4.0](earlier-figures.md)
+- [The final runs of 0.4.0](final-runs-0.4.0.md)
 
 ## Testing and reviews
 
@@ -166,6 +173,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Model checking the protocol as built](model-checking.md)
 - [History checker](history-checker.md)
 - [Fuzzing behind checksums, and the sanitizers](fuzzing.md)
+- [Distinct types for positions and ids](distinct-types.md)
 - [Design review](design-review.md)
 - [Second design review: features in combination](design-review-2.md)
 - [Review against the specifications](specification-review.md)
@@ -175,6 +183,8 @@ Each entry records one design decision: the problem, the options that were tried
 - [Independent check of the disk cache and the new wake](check-of-disk-cache-and-wake.md)
 - [Independent attempt to break isolation](check-of-isolation.md)
 - [Second independent check of 0.4.0](second-check-of-0.4.0.md)
+- [Independent check of the final code of 0.4.0](final-check-of-0.4.0.md)
+- [Comparison of the tests and the manual with 0.3.0](comparison-with-0.3.0.md)
 - [Review of the tests that changed after 0.2.0](changed-tests.md)
 - [Shorter and stricter CI](ci-duration.md)
 - [Leads in membership, takeover and the store](leads-cluster.md)

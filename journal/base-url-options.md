@@ -35,3 +35,30 @@ The last two rows are no promise. The owner pushes a commit when it answers the 
 
 So the extended code is the option `extended-error-codes/`. The receiving node derives it from SQLite's message, which leaves the result events unchanged and works with an older primary.
 That cannot tell a primary key from a unique index. Payload expects both as `UNIQUE`.
+
+## Tests with the real libraries
+
+`tests/frameworks` has its own packages. `npm ci` took 100 s and 984 MB there, and the tests take 13 s, so they are not in `.ci/run`. Payload 3.90 and Mastra 0.24 are the last versions for Node 20.
+
+A second reading of Prisma's adapter 7.10 confirmed the table above: it reads `rawCode` from the error or its cause, and the driver's decoder keeps only `message` and `code`.
+Its other tests are on the start of the message, and none of them gives a constraint error.
+
+Python's `libsql-client` is only on PyPI, which the test machine cannot reach, so it has no test. `@libsql/client` 0.1.6 uses the same endpoints.
+It hung at a result of 5,000 rows, also against a server of three lines, so the tests replace its `fetch` package by a later version.
+
+`bench/frameworks`, medians of 21 in milliseconds, with the nodes, the `local` store and the client on four cores of a loaded machine:
+
+| Operation | Small | Large |
+|---|---|---|
+| Prisma, 10 or 500 rows with a relation: from 120 ms away | 252 | 260 |
+| The same with a bound of 1 s | 8.5 | 18.7 |
+| The same in the primary region | 8.2 | 18.6 |
+| Better Auth's `getSession()`, without and with the bound | 254, 10.7 | |
+| Payload, a page of 1 or 1,000 array rows: created, and refused as a duplicate | 20, 6.1 | 295, 216 |
+| Mastra and LangChain, the 10 nearest of 100 × 384 or 2,000 × 1,536 | 5.3, 4.7 | 18.3, 12.0 |
+| Hrana 1 and 2, a result of 1 or 5,000 rows | 2.3, 3.3 | 31, 34 |
+| Hrana 1 and 2, a batch of 1 or 5,000 inserts | 4.7, 5.5 | 71, 112 |
+| Chromium, 1 or 5,000 rows. The first request, with its preflight, took 24. | 6.3 | 32 |
+| Listing 1 or 100 top statements | 3.3 | 3.8 |
+
+The two Hrana columns use different versions of the driver, so they do not compare the protocols. With 5,000 rows, Prisma took 1,098 ms without the bound and 977 ms with it; that was not profiled.

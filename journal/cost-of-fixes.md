@@ -1,7 +1,7 @@
 # What the fixes of 0.3.0 cost together
 
 Three workloads ran three times each, alternating with `9303804`, on an otherwise idle AMD EPYC VM with 32 cores. Nothing was tuned.
-[Performance](../docs/performance.md#release-030) has the commands and the runs of `0cd8dcd`. These are three earlier series:
+[The page of earlier figures](earlier-figures.md#release-030) has the commands and the runs of `0cd8dcd`. These are three earlier series:
 
 | Measure | `68aae60` | `9303804` | `322a95b` | `9303804` | `e81a72d` | `9303804` |
 |---|---|---|---|---|---|---|

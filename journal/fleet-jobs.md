@@ -54,6 +54,11 @@ A migration keeps 3.5 of the nodes' 4 cores busy, and a purge 2.9. Tenants notic
 
 A smaller fleet extrapolates worse. With 100 ms between regions, 12,012 databases take 3.1 s in the first listing after a restart and 1.7 s in the next, which is 103 s and 58 s for 400,000. That size itself was not measured.
 
+The cause is about 1 s of round trips in each listing, whatever its size, which a linear extrapolation multiplies by 33. With 12 nodes and the store on 4 cores, the first listing took 2.05 s for 12,012 databases (77d28cda)
+and 4.21 s for 36,012 (8b62a8b6 with one unrelated fix), in single runs. Those extrapolate to 68 s and 47 s, and their slope of 90 us per database to 37 s.
+Hedges are 20 to 35% of those GETs. In three alternating runs with 12,012 databases, the first listing took 1.79, 2.28 and 1.95 s. Late hedges (1.97, 1.94, 1.91 s) removed half of them,
+and bulk requests (1.97, 3.57, 1.64 s) nearly all. Neither was reliably faster, so neither was kept.
+
 ## Limits
 
 - A worker that resumes from a pause finishes the actions that it had started. For a `patch`, that can repeat the change after an operator has reverted it.

@@ -21,3 +21,5 @@ With an interval of 0.5 s, a client timeout of 2.5 s and a write that waits for 
 | Direct, HAProxy 2.6, nginx 1.22 with `proxy_buffering off` | Commits |
 | nginx 1.22 with buffering | Times out |
 | Without `Sec-Fetch-Mode`, as the control | Times out |
+
+With the default settings, a migration of 329 s through the unmodified `@libsql/client` over HTTP committed.

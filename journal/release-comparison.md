@@ -1,6 +1,6 @@
 # Releases 0.1.0, 0.2.0 and 0.3.0 compared
 
-The [method](../docs/performance.md#method) is that of the performance page. Times are in ms, misses are bold, and 60,000 is the timeout. In the first table, "Measured" is `0cd8dcd` (0.3.0), whose three runs
+The [method](earlier-figures.md#method) is that of the performance page. Times are in ms, misses are bold, and 60,000 is the timeout. In the first table, "Measured" is `0cd8dcd` (0.3.0), whose three runs
 alternate with release 0.2.0 (`9303804`). Elsewhere it is the median of three runs of `1615a32` (0.2.0) that alternate with release 0.1.0 (`ba81c77`) on one machine.
 
 ## 0.3.0 against 0.2.0
@@ -142,12 +142,12 @@ The costs leave out the sleeps after the storm. The generator's p99 lateness was
 - For N1 on 0.4.0, the disk cache of 2 GiB, the default of `wakedb dev`, is on and has none of the databases. One run of the applications had 2 disk hits in 8,340 wakes, and the others had none.
 - For D1, the forks share one physical copy on disk, but no memory. The `shop` run with a p99 of 131 had 5 disk cache errors and about 300 misses, whose cause is unknown. The other D1 runs had neither.
 - All three D1 runs of `uuid` were stopped by a timeout of 230 s, which included set-up. In the third, the storm had started; for the others that is unknown.
-- These short storms do not reproduce the [overload by the applications' queries](../docs/performance.md#applications-sql-on-cold-databases) in a storm of 60 s, even on 0.3.0. They do not show that it is fixed.
+- These short storms do not reproduce the [overload by the applications' queries](earlier-figures.md#applications-sql-on-cold-databases) in a storm of 60 s, even on 0.3.0. They do not show that it is fixed.
 - Not measured: the five other schemas, the held-out applications, 20 GB databases, storms of 60 s, and the disk's own latency and rate.
 
 ## Further columns of the runs of 67f1ffa0
 
-The latencies and the method are in [the manual](../docs/performance.md#release-040).
+The latencies and the method are in [the earlier figures](earlier-figures.md#release-040).
 
 | Workload | Release, target | Retries | Generator's p99 lateness, ms | Store's busy cores of 6 | KB written to disk |
 |---|---|---|---|---|---|

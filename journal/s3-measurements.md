@@ -6,7 +6,7 @@ Each change was measured by itself, on different commits and VMs. These runs mea
 
 ## Method
 
-Ten VMs with 8 AMD EPYC virtual cores and 32 GiB, each a whole rig on loopback with [these variables](../docs/performance.md#method). The node has 4 cores, so 208 wakes/s is
+Ten VMs with 8 AMD EPYC virtual cores and 32 GiB, each a whole rig on loopback with [these variables](earlier-figures.md#method). The node has 4 cores, so 208 wakes/s is
 the target's load per core. The VMs are slow, their memory is backed on demand, and their OpenSSL configuration prefers P-384, which was not overridden.
 `ba81c77` used the system's OpenSSL 3.0, and the new code its bundled 3.5.
 

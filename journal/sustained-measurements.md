@@ -7,7 +7,7 @@ ended before the first database went back to sleep. These runs measure `1615a32`
 
 ## Method
 
-The machines and CPU ranges are in [the manual](../docs/performance.md#method). A to D are four guests with 32 virtual cores of CPU family 25. The 14 small VMs have
+The machines and CPU ranges are in [the earlier figures](earlier-figures.md#method). A to D are four guests with 32 virtual cores of CPU family 25. The 14 small VMs have
 8 virtual cores of family 26 and 32 GiB. All have memory that the host backs on demand, so A to D wrote 60 GiB once before the first run.
 
 The binaries are those of `WITH_BENCH=1 make tarball`. Old nodes ran with their own OpenSSL 3.0 against the newer build's store and generator. A script did what `bench/run` does, but

@@ -22,10 +22,24 @@ A node of 0.3.0 could still truncate such a table without that, so a vector inde
 
 ## Distances
 
-The kernel is a native import, as `memcmp` is: WebAssembly's SIMD has 128 bits, and wasm2c would need another library for it. It has 16 lanes on every CPU, and fuses nothing.
-Up to 16 dimensions, and for the cosine of `FLOAT8`, the bits equal libSQL's. Otherwise they cannot, because libSQL adds sequentially. An exported index on a distance therefore needs `REINDEX` in libSQL.
+The kernel is a native import, as `memcmp` is: WebAssembly's SIMD has 128 bits, and wasm2c would need another library for it. It fuses nothing.
 
-Nanoseconds per cosine distance of 1,536 cached elements, best of 9, on a loaded machine where runs differ by up to 70%:
+The first kernel summed in 16 lanes, and libSQL adds in order. So libSQL missed rows in an exported index on a distance, and `CHECK (d = vector_distance_cos(...))` failed in both directions.
+
+| Option | Result |
+|---|---|
+| Document `REINDEX` | Tried first. It is a silent wrong answer, and repairs no constraint. |
+| Refuse distances in schemas | Not built. It would refuse imports that work in libSQL. |
+| Add in order only inside schemas | Not built. A query's result would depend on whether it uses the index. |
+| Always add in order | Chosen. Each element then takes the latency of an addition. |
+
+`vector_top_k` keeps the lanes as a filter: it adds in order only if their sum, less a bound of the rounding errors, could be among the nearest `K`.
+
+The same comparison on 60,000 numbers per distribution found a second cause. SQLite 3.53 parses up to 13 of them to another `FLOAT64` than libSQL's 3.45, and prints up to 24 differently in `vector_extract()`.
+libSQL scales in the x87's extended precision, so `vector_decimals.c` does that with integers. The last bit is then wrong wherever libSQL's is, which we prefer to a missed row. None of 420,000 numbers differs now.
+SQL's own literals and `CAST` still follow SQLite 3.53, as between any two versions of SQLite.
+
+Nanoseconds per cosine distance in lanes of 1,536 cached elements, best of 9, on a loaded machine where runs differ by up to 70%:
 
 | Kernel | `FLOAT32` | `FLOAT64` | `FLOAT8` | `FLOAT16` | `FLOATB16` |
 |---|---|---|---|---|---|
@@ -45,7 +59,7 @@ The target was twice the speed of libSQL's scan. `bench/vector-search` alternate
 | The same, `FLOAT64` | 59 ms | 39 ms | 1.5 |
 | The same, `FLOAT8` | 18 ms | 14 ms | 1.3 |
 
-The first three rows have the three-pass kernel. **The target is missed for large `FLOAT32` vectors.** We expected the arithmetic to dominate, but it was 6% of the profile.
+The first three rows have the three-pass kernel. These were the first figures. We expected the arithmetic to dominate, but it was 6% of the profile.
 The lookup of each page in the memory cache was 26%, and copying pages 19%, both mostly misses of the CPU's caches.
 
 A prototype let `MemoryCache::FindEntry()` recognize ascending page numbers and prefetch ahead. Ratios for 10,000 × 1,536, two runs each:
@@ -57,7 +71,52 @@ A prototype let `MemoryCache::FindEntry()` recognize ascending page numbers and 
 | Also the image 2 pages ahead | 2.19, 2.07 |
 | Only 512 bytes of that image | 1.77, 1.99 |
 
-It is not in the code: it would run in every page lookup, and its cost for other workloads has not been measured.
+### Adding in order
+
+Nanoseconds per cosine distance of 1,536 cached `FLOAT32` elements:
+
+| Kernel | Time |
+|---|---|
+| In lanes, which is the filter | 165 to 230 |
+| In order: a scalar loop | 1,630 |
+| Products with SIMD, then three scalar sums from memory | 1,820 |
+| Interleaved by the compiler, and one vector sum | 2,840 |
+| **Transposed with shuffles, and one vector sum** | 1,030 to 1,090 |
+| The limit: one chain of additions, as in a Euclidean distance | 960 to 1,050 |
+
+### Prefetching
+
+Milliseconds of `vector_top_k` on 8,000 × 1,536. One node per variant ran on the same two cores, and each query went to all of them in turn. libSQL took 71.
+
+| Variant | Time | Kept |
+|---|---|---|
+| No prefetch | 39.0 | |
+| The hash table's group and the image, as in the prototype | 33.0 | Yes |
+| Also the slot, through a comparison that only prefetches | 29.2 | Yes |
+| Also the reference count | 28.7 | No |
+| The last without direct reads of overflow pages, which the other prefetching rows have | 29.3 | Direct reads: no |
+
+In another run, prefetching the page that SQLite's cache evicts next gained nothing. Reusing the page that the scan has just left gained 0% there, 5% at 64 dimensions and 11% at 384, too little for another eviction rule.
+A table that fits SQLite's cache does not reach the memory cache, so that cache prefetches the next page too. Both took 1,000 × 384 from 2.25 to 1.75 ms, and 10,000 random lookups in one statement took the same time within 2%.
+Scans on many threads at once, which now take each shard's shared lock four times per page, were not measured.
+
+### Result
+
+Ratios to libSQL's scan. Each range covers two runs of `bench/vector-search`, alternating with 77d28cda, and one in which the two builds took turns per query.
+
+| Table | `vector_top_k` before | After | `ORDER BY` before | After |
+|---|---|---|---|---|
+| 1,000 × 384 | 1.6–1.7 | 1.6–2.1 | 1.4 | 1.3–1.6 |
+| 100,000 × 64 | 1.7–1.9 | 1.9–2.0 | 1.6–1.8 | 1.7–1.9 |
+| 20,000 × 1,536 | 1.9–2.3 | 2.1–2.4 | 1.9–2.3 | 1.5–1.7 |
+
+In single runs on 5,000 × 1,536, `vector_top_k` has 1.9 for `FLOAT64`, 4.3 for `FLOAT16` and 1.7 for `FLOAT8`.
+
+**Twice libSQL's speed is reached only by `vector_top_k` on large vectors.** What stands in the way:
+
+- `ORDER BY` needs libSQL's bits for every row, which costs 1 µs at 1,536 dimensions. It is slower than before, when its results differed from libSQL's.
+- On the small table, a request that reads nothing takes 0.55 ms of the 1.8 ms that the target allows. libSQL is in the client's process.
+- The rest is SQLite's work per row and page, which libSQL has too. Besides copying (13%) and the distances, no function has over 6% of the profile.
 
 ## The other functions
 

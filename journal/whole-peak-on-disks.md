@@ -6,12 +6,63 @@ One machine of 32 cores carries one region, and its one virtual disk makes about
 
 1. Does the whole peak (X3) hold for 10 minutes with a lost disk, a pause and a failed store path, when 12 regions replicate to each other?
 2. Where does the time of a typical wake and of the slowest 1% go at that size, and what do the machines do meanwhile?
+3. After the first run: do fewer handshakes, fewer GETs by replicas and bounded extra work on a slow store end its collapse? Two regions did not show it, since it needs the connections of 12 regions' nodes on each store at the full rates. So this needs the same rig, once.
 
 A VM's network carries about 30,000 requests/s, so 1.5 million reads/s need about 96 nodes and as many generators. The rig is first tried with two regions, the fewest that have remote reads.
 
-## Result
+## The second run
 
-**X3 is missed by far.** The whole peak's rates were offered for 10 minutes, and two thirds were served. Four regions of twelve collapsed in the first minute, before any fault, and never recovered.
+**The whole peak now holds its rates through its faults, and X3 is still missed.** On 814737e3, 132 nodes served 400,000 databases for 10 minutes, and no region collapsed.
+It is one run, on other VMs of the same kind as the first. The forks start on disk and share one copy there. The node binary is that of `make optimize`.
+
+| | Target | First run, 6f7c8565 | Second run, 814737e3 |
+|---|---|---|---|
+| Wakes a minute; reads/s; writes/s | 25,000; 1.5 million; 40,000 | 17,498; 1,000,588; 28,207 | 25,008; 1,498,713; 40,045 |
+| Wake p50 / p99 | p99 ≤ 200 | 180 / 12,616 | 50 / **713** |
+| Failed operations | < 0.01% | 32.8% | **0.25%**; 149 of 250,228 wakes |
+| Busy cores of wakedb | ≤ 192 | 352 | **348** |
+| Commit p50 / p99 | 55 / 130 | 168 / 21,206 | **70 / 772** |
+| Read p50 / p99 | | 38 / 12,482 | 10 / 4,899 |
+| Handshakes/s of a store | | 2,000 to 2,500 | 70 to 360, in samples of 5 s |
+| Connections of a store | | 12,000 to 18,000 | 3,500 at the median, 7,000 at most |
+| Tunnel of a store, in cores of 1 | | 0.71 to 0.98 | 0.56 on average |
+| GETs/s; of layers | | 41,449; 31,934 | 17,751; 12,532 |
+
+The changes between the runs are [shared connections and load shedding](store-overload.md), [the second miss](replica-warming.md), [code layout](read-accounting.md) and the pacing of fills. **This run does not separate their gains.**
+No store saturated in it, so it does not show that a saturated one would recover.
+
+None of 957 million requests had a wrong answer. The [history checker](../docs/history-checker.md) found no violation in 591,386 operations through the three faults.
+Of 24,861,141 acknowledged writes, all but 19,669 were read back and present. The read-back, which wakes databases as fast as it can, timed out or was refused for their 82 databases, so **those writes are unchecked.**
+
+| Wakes, mean ms by cause | Latency | Generator | Network, retries | Open | Pages | CPU | Commit | Other in the node | Retried |
+|---|---|---|---|---|---|---|---|---|---|
+| **Limit,** p50; p99 | 21; 56 to 116 | | | | | | | | |
+| p45 to p55 | 50 | 2 | 11 | 1 | 6 | 3 | 3 | 24 | 0% |
+| p90 to p99 | 248 | 8 | 97 | 9 | 33 | 6 | 17 | 78 | 0% |
+| p98.5 to p99.5 | 779 | 5 | 244 | 55 | 100 | 6 | 48 | 321 | 0% |
+| Slowest 1% | 2,738 | 4 | 1,801 | 114 | 417 | 5 | 43 | 354 | 31% |
+
+"Other" includes the GET that verifies the manifest, about 20 ms. A node with 11,400 reads/s used 1.8 cores in wakedb's code, 0.8 in its system calls and 0.8 in the tunnel, and had 3.2 of 8 idle.
+It made 7,300 disk reads a second, of 0.3 ms each.
+
+### What remains
+
+1. **Single overloaded nodes make the tail, not the faults.** The wake p99 was 738 before the first fault, and 352 to 2,030 in windows of 10 s. In those 120 s, eight nodes had 54% of the slowest 1%, with 6% of the wakes.
+   Five sixths of such a wake were spent in "network" and "other", which include the run queues. The hosts took 0.08 cores from the median VM, 0.6 from the ninth decile, and 3.1 from the worst.
+   A database with up to 8,600 reads/s also lands on one node for 18 s. We did not separate these two causes. Wakes still go to the node that has their disk, however busy it is.
+2. **97% of the failures are local reads.** In the logged samples, they were mostly never sent: they waited 10 s for their database's connection pool, which has room for a mean latency of 60 ms.
+3. **The node that lost its disk had 38% of the slowest 1%,** with 0.7% of the wakes. It missed its disk 2,400 times a second, and read only 590 times a second from peers, on average over the run. Why its second copies served so little is unknown.
+4. **Seven nodes resigned without an injected fault,** during the load or the read-back. The one whose host took 3.1 cores did so seven times, and served a fifth of a node's wakes. In all, 6,387 writes had an unknown outcome.
+   A failed node's databases wrote again after 2.8 s at the median, and 12 s at p99.
+5. **The shedder was active on stores that were not saturated:** it counted 3.4 million attempts, including the set-up and the read-back. It may take a slow VM's or a busy node's delay for the bucket's.
+   Reads that it refused and packs that it did not write were logged about 1,700 times until the last 40 s of the load, and 65,000 times from then to the end of the read-back.
+6. **The CPU is at 232 µs per read,** all other work included, against a budget of 66. [Disk reads take over a third](read-accounting.md).
+
+The forks took 4.6 minutes, at 1,450 a second. Of 138 VMs for nodes, the six that were slowest in a loop of 2 s were left out.
+
+## The first run
+
+**X3 was missed by far.** The whole peak's rates were offered for 10 minutes, and two thirds were served. Four regions of twelve collapsed in the first minute, before any fault, and never recovered.
 No answer of 950 million requests was wrong. The largest share that held is two regions, a sixth of the peak, and it also misses the latency target.
 
 The limit of a wake from disk is one hedged store request: 20 / 56 ms (p50 / p99) for a read, and 35 / 116 for the tenth that write ([how that is counted](one-round-wake.md#the-claims-tail)).
@@ -52,21 +103,21 @@ The counters are the kernel's, sampled every 10 s. The tunnel is one thread, and
 | The same | Unexplained, without a fault | r8 has about 20%, and a p99 of 6.1 s. Its store retransmitted 590 segments a second, against 40 to 280 in the calmer regions. The other six have 579 to 1,829 ms. |
 | Two regions | An empty disk, 62%, and a slower machine, 38% | One node had lost its disk in an earlier run. Another lost 3.3 of 8 cores to its host. The other 22 nodes had none of the slowest 1%. |
 
-## What stands in the way
+## What stood in the way
 
 1. **Connections grow with nodes × workers × regions.** Each worker has a pool for each bucket, keeps spares for its recent peak, and replaces them after 4 s idle.
    A healthy store got 2,000 to 2,500 TLS handshakes a second for about 5,000 requests, and held 12,000 to 18,000 connections. A node opened 260 a second, against 9 at half the load in two regions.
-   This took each store's tunnel to 71 to 87% of its one core. Amazon S3 has no such tunnel, but the nodes pay for the handshakes too. Not tried: one pool per remote bucket, without spares.
+   This took each store's tunnel to 71 to 87% of its one core. Amazon S3 has no such tunnel, but the nodes pay for the handshakes too. [Workers now share their idle connections](store-overload.md).
 2. **Overload feeds itself.** Once a tunnel saturates, attempts time out, which closes their connections and discards their bytes. Leases lapse, nodes take each other over and read logs, and replicas restart and fetch packs again.
    A collapsed store still made 900 to 2,600 handshakes a second and sent 70 to 190 MB/s, with about 2,500 retransmissions a second, and completed 30 to 130 PUTs a second instead of 950.
    The fleet fetched 381 packs of each kind a second, where 83 replicas a second should start. The counters are measured, and the chain of causes is inferred from them and from one node's log.
 3. **A replica fetches every page of a read that it has forwarded,** from another region, though a cold read rarely repeats. That is about three quarters of all GETs, and what keeps those pools in use.
-   Not tried: warm a large database's read only at its second miss.
+   It now does so [at a page's second miss](replica-warming.md).
 4. **A lost disk is refilled at the full write rate,** 107 MB/s per node, which slows the store and peers that its own misses need. Here every fork is pinned and counts in full, so the refill never ends.
    The [pacing of fills](disk-cache.md) landed after these runs.
 5. **Nothing moves work away from a slow machine** that still answers its health checks.
 
-## Runs
+## Earlier runs
 
 Each is a single run on AMD EPYC VMs whose speeds differ up to twofold, with `tcp_congestion_control=cubic`, a `tcp_rmem` of 4 MiB and no slow start after idle. The forks start on disk, and share one physical copy there.
 The first five rows are two regions 40 ms apart. None had a wrong answer, and each of them read back every acknowledged write.
@@ -80,7 +131,7 @@ The first five rows are two regions 40 ms apart. None had a wrong answer, and ea
 | The same, stores of 8 cores in memory | 24 × 8 | 1 | 90, a kill and a store path | 63 / 1,577 | 0.064% | 290 | Writes resumed after 3.5 s at the median, and 8.1 s at most. |
 | 6f7c8565, 12 regions | 131 × 8 | 1 | 600, three faults | 180 / 12,616 | 33% | 1,060 | Above |
 
-The last run had 84 generators of 4 cores, and left out the 6 of 138 VMs with the most stolen time. One node did not start. It differs from X3 in three ways:
+That last run had 84 generators of 4 cores, and left out the 6 of 138 VMs with the most stolen time. One node did not start. It differs from X3 in three ways:
 
 - **It had 263,000 databases,** as many as wake in it. The catalog's store made only 1,100 forks a second, with 4,000 handshakes a second, and at a concurrency of 10,000 the forks timed out.
 - **The history checker did not run:** it could not create its database in a collapsed region.

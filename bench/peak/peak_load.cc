@@ -1,5 +1,6 @@
 #include "bench/peak/peak_load.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <ctime>
@@ -109,7 +110,8 @@ void MonitorLoad(const PeakCluster& cluster, const PeakWorker& worker, PeakResul
 }  // namespace
 
 Result<PeakResult> RunPeakLoad(const PeakCluster& cluster, const PeakPlan& plan, uint64_t seed,
-                               TimePoint start_time) {
+                               TimePoint start_time,
+                               const std::function<Status(PeakResult&)>& save_result) {
   const PeakOptions& options = plan.GetOptions();
   const TimePoint measurement_start = start_time + ToDuration(options.ramp_seconds);
   PeakWorker prototype{plan, *cluster.router, measurement_start,
@@ -121,9 +123,11 @@ Result<PeakResult> RunPeakLoad(const PeakCluster& cluster, const PeakPlan& plan,
   std::mutex mutex;
   std::vector<FinishedPeriod> periods;
   std::atomic<bool> is_finished = false;
-  TaskGroup tasks;
-  tasks.SpawnTask([&] { cluster.router->RunHealthChecks(is_finished); });
-  tasks.SpawnTask([&] { MonitorLoad(cluster, prototype, result); });
+  TaskGroup health_checks;
+  const absl::Cleanup stop_health_checks = [&] { is_finished = true; };
+  health_checks.SpawnTask([&] { cluster.router->RunHealthChecks(is_finished); });
+  TaskGroup monitor;
+  monitor.SpawnTask([&] { MonitorLoad(cluster, prototype, result); });
   SleepUntil(start_time);
   const ArrivalOptions wakes{.rate = options.wakes_per_minute / 60 / options.generator_count,
                              .concurrency = plan.GetOwnDatabaseCount(),
@@ -140,10 +144,11 @@ Result<PeakResult> RunPeakLoad(const PeakCluster& cluster, const PeakPlan& plan,
   });
   // Keeps the read-back out of the other generators' last window.
   SleepUntil(prototype.end_time + kSampleTimeout);
-  result.verified_write_count = CountVerifiedWrites(cluster, plan, periods);
-  is_finished = true;
-  tasks.JoinAll();
+  monitor.JoinAll();
   for (const PeakWorker& worker : workers) RETURN_IF_ERROR(result.MergeFrom(worker.result));
+  RETURN_IF_ERROR(save_result(result));
+  result.verified_write_count = CountVerifiedWrites(cluster, plan, periods);
+  RETURN_IF_ERROR(save_result(result));
   return result;
 }
 

@@ -15,8 +15,10 @@ struct PeakCluster {
 };
 
 // Runs this generator's share of the load from `start_time`. Then puts each database that it wrote
-// to sleep, drops its caches and reads back every acknowledged write.
+// to sleep, drops its caches and reads back every acknowledged write. `save_result` gets the result
+// before that too, so that it outlasts a read-back that is interrupted.
 Result<PeakResult> RunPeakLoad(const PeakCluster& cluster, const PeakPlan& plan, uint64_t seed,
-                               TimePoint start_time);
+                               TimePoint start_time,
+                               const std::function<Status(PeakResult&)>& save_result);
 
 }  // namespace wakedb::bench

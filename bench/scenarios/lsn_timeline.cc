@@ -22,7 +22,7 @@ std::optional<TimePoint> LsnTimeline::FindFirstTime(Lsn lsn) const {
 
 Lsn LsnTimeline::GetRequiredLsn(const Freshness& freshness, TimePoint send_time) const {
   return std::max(freshness.min_token.value_or(CommitToken()).lsn,
-                  freshness.max_staleness ? GetLsnAt(send_time - *freshness.max_staleness) : 0);
+                  freshness.max_staleness ? GetLsnAt(send_time - *freshness.max_staleness) : Lsn());
 }
 
 Status LsnTimeline::CheckRead(const Freshness& freshness, TimePoint send_time, Lsn read_lsn) const {

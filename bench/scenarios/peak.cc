@@ -97,13 +97,16 @@ class PeakCommand {
 
     RETURN_IF_ERROR(entry.SetStoreProfile(run_.profile));
     ASSIGN_OR_RETURN(const TimePoint start_time, GetStartTime());
-    ASSIGN_OR_RETURN(PeakResult result, RunPeakLoad(cluster_, plan, run_.seed, start_time));
+    const auto save_result = [&](PeakResult& result) {
+      result.configuration = DescribeConfiguration().dump();
+      return options_.result_file.empty() ? Status() : result.WriteFile(options_.result_file);
+    };
+    ASSIGN_OR_RETURN(const PeakResult result,
+                     RunPeakLoad(cluster_, plan, run_.seed, start_time, save_result));
     ASSIGN_OR_RETURN(const auto profile, StoreProfile::CreateFromName(run_.profile));
     const Histogram roofline = plan.SampleWakeRoofline(*profile);
     spdlog::info("wake_roofline p50_ms={:.0f} p99_ms={:.0f}", GetQuantileMs(roofline, 0.5),
                  GetQuantileMs(roofline, 0.99));
-    result.configuration = DescribeConfiguration().dump();
-    if (!options_.result_file.empty()) RETURN_IF_ERROR(result.WriteFile(options_.result_file));
     if (load_.generator_count > 1) return {};
     ASSIGN_OR_RETURN(const Report report, BuildPeakReport(result, options_.report));
     return report.WriteOutput(run_.json_file);

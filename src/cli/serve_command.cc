@@ -103,7 +103,8 @@ Status RunServeCommand(ServeCommand& command, AllocatorHooks allocator) {
   BlockTerminationSignals();
   if (const Status deferred = DeferMemoryTeardown(); !deferred)
     spdlog::warn("memory_teardown_not_deferred error={:?}", deferred.error().message);
-  StartHeapPreallocation(allocator.reserve_pinned_heap(ComputePreallocatedBytes(config)));
+  StartHeapPreallocation(allocator.reserve_pinned_heap(ComputePreallocatedBytes(config)),
+                         ComputePreallocatedConnectionCount(config));
   Status status;
   RunOnRealRuntime(runtime_options, [&] {
     SpawnFiber([&] { TuneHeapPeriodically(config, allocator); });

@@ -69,7 +69,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
 
   add_settings("Process", {
     BindSetting("huge_pages", config.huge_pages, "Use transparent huge pages while memory use is far below memory_limit. Slows wakes on a VM whose memory is backed on demand."),
-    BindSetting("preallocate_memory", config.preallocation_mode, "auto, on or off. In the background, makes a quarter of memory_limit resident as heap, at most 2 GiB per thread, so that a wake storm takes few page faults. It needs a memory_limit of 8 GiB or more. auto is on unless listen is a loopback address."),
+    BindSetting("preallocate_memory", config.preallocation_mode, "auto, on or off. In the background, makes a quarter of memory_limit resident as heap, at most 2 GiB per thread, and an eighth for SQLite connections, at most 512 MiB per thread. That saves page faults and TLB misses. It needs a memory_limit of 8 GiB or more. auto is on unless listen is a loopback address."),
     BindSetting("start_timeout", node.start_timeout, "Limit on checking the store, and on joining the cluster."),
   });
 
@@ -78,7 +78,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("store_max_connections", config.store_max_connections, "Open connections to all buckets, except those of commits and heartbeats."),
     BindSetting("store_max_queue_length", scheduler.max_queue_length, "Queued requests per bucket and priority. At least 2048."),
     BindSetting("hedge_requests", scheduler.hedge_requests, "Send a slow store request again."),
-    BindSetting("get_hedge_quantiles", scheduler.get_hedge_quantiles, "Latency quantiles at which a GET is sent again. A 0 is repeated for small GETs, up to 8 in all: more often the fewer a query waits for, and the more rounds the wake has taken. That stops while it gains under 8% of the latency. On a worker that is over 65% busy, or a congested link, fewer are sent: in the end only one for the slowest tenth. Narrow, late rounds keep theirs longest."),
+    BindSetting("get_hedge_quantiles", scheduler.get_hedge_quantiles, "Latency quantiles at which a GET is sent again. A 0 is repeated for small GETs, up to 8 in all: more often the fewer a query waits for, and the more rounds the wake has taken. That stops while it gains under 8% of the latency. On a worker that is over 65% busy, or a congested link, fewer are sent: in the end only one for the slowest tenth, or for stalls while wakes wait for admission. Narrow, late rounds keep theirs longest."),
     BindSetting("steady_get_hedge_quantiles", scheduler.steady_get_hedge_quantiles, "The same for a database that has been awake for 2 s, and for scans of log streams."),
     BindSetting("hedge_large_gets_early", scheduler.hedge_large_gets_early, "Hedge GETs of 256 KiB or more as early as small ones, while they stay below 100 MiB/s per worker: faster wakes for more bytes."),
     BindSetting("min_cancelled_get_bytes", scheduler.min_cancelled_get_bytes, "A GET that returns this much cancels its other attempts. Each then costs a new connection in place of its body. 0 selects 4 MiB if the region's bucket uses TLS, otherwise 128 KiB.", kAllowZero),

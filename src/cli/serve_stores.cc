@@ -41,16 +41,22 @@ Duration GetBucketRoundTrip(const ServeConfig& config, const BucketConfig& bucke
 Result<RegionalStores> OpenStores(const ServeConfig& config, const BucketConfig& buckets,
                                   const std::shared_ptr<ConnectionBudget>& connection_budget) {
   std::map<std::string, std::shared_ptr<ObjectStore>> stores_by_location;
-  const auto open_store =
-      [&](const S3StoreOptions& bucket) -> Result<std::shared_ptr<ObjectStore>> {
+  const auto local_entry = buckets.buckets_by_region.find(config.node.region);
+  ASSIGN_OR_RETURN(
+      const std::string local_location,
+      GetBucketLocation(local_entry == buckets.buckets_by_region.end() ? buckets.default_bucket
+                                                                       : local_entry->second));
+  const auto open_store = [&](S3StoreOptions bucket) -> Result<std::shared_ptr<ObjectStore>> {
     ASSIGN_OR_RETURN(const std::string location, GetBucketLocation(bucket));
     std::shared_ptr<ObjectStore>& store = stores_by_location[location];
     if (store) return store;
+    bucket.is_remote = location != local_location;
     ASSIGN_OR_RETURN(store, CreateS3Store(bucket, connection_budget));
     const Duration round_trip = GetBucketRoundTrip(config, buckets, location);
     if (round_trip > Duration::zero()) store = CreateDelayedStore(store, round_trip);
     StoreSchedulerOptions options = config.scheduler;
     options.bucket_name = bucket.bucket;
+    options.is_remote = bucket.is_remote;
     return store = CreateScheduledStore(store, options);
   };
   RegionalStores stores;

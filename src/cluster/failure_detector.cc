@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "base/checksum.h"
 
@@ -153,11 +154,22 @@ std::vector<NodeRef> FailureDetector::TakeDueReads() {
     const bool is_decisive = member.first_read_time && now >= GetStopTime(member) &&
                              member.last_read_time < GetStopTime(member) + GetTickInterval();
     if (!is_suspect || (now < member.next_read_time && !is_decisive)) continue;
-    // Behind a partition, reads take over the job of probes and their rate.
-    member.next_read_time = now + options_.heartbeat_interval / (member.is_partitioned ? 2 : 1);
+    member.next_read_time = now + GetReadInterval(member);
     nodes.push_back(member.node);
   }
   return nodes;
+}
+
+Duration FailureDetector::GetReadInterval(const Member& member) const {
+  if (!member.is_partitioned) return options_.heartbeat_interval;
+  const auto is_region_peer = [&](const Member& peer) {
+    return &peer != &member && peer.node->region == member.node->region && !peer.HasEnded();
+  };
+  // Behind a partition, reads take over the job of probes and their rate. Only the member's region
+  // needs that rate: it announces a stop to the others (journal/store-overload.md).
+  const bool is_read_by_others = member.node->region != local_node_->region &&
+                                 std::ranges::any_of(members_ | std::views::values, is_region_peer);
+  return is_read_by_others ? 2 * options_.heartbeat_interval : options_.heartbeat_interval / 2;
 }
 
 bool FailureDetector::NeedsProbes(const Member& member) const {

@@ -96,6 +96,7 @@ class FailureDetector {
   MemberMap& GetMembers() { return members_; }
 
  private:
+  Duration GetReadInterval(const Member& member) const;
   bool IsSilent(const Member& member) const;
   // A read that starts at this time and shows no change means that the heartbeat has stopped.
   TimePoint GetStopTime(const Member& member) const;

@@ -32,8 +32,10 @@ Result<std::vector<ObjectInfo>> ListAllObjects(ObjectStore& store, const std::st
 }  // namespace
 
 Result<Heartbeat> FetchHeartbeat(ObjectStore& store, const std::string& key, TimePoint deadline) {
-  ASSIGN_OR_RETURN(const StoredObject object,
-                   store.GetObject(key, std::nullopt, {deadline, StorePriority::kCommit}));
+  // Dozens of nodes read a suspect's heartbeat, so only their slowest reads are hedged.
+  const StoreContext context{
+      .deadline = deadline, .priority = StorePriority::kCommit, .is_steady_state = true};
+  ASSIGN_OR_RETURN(const StoredObject object, store.GetObject(key, std::nullopt, context));
   return DecodeObject<Heartbeat>(object.bytes, key);
 }
 

@@ -201,7 +201,6 @@ class NodeDatabaseService final : public DatabaseService {
   PrimaryManager primaries_{node_, streams_};
   PrimaryResolver resolver_{node_, catalog_, streams_, takeovers_, wake_assignments_, primaries_};
   BackupService backups_{node_, home_stores_, catalog_, primaries_};
-  RegionFailover failover_{node_, primaries_};
   ReplicaManager replicas_{node_, catalog_};
   PrimaryExecutor primary_executor_{node_};
   MemoryController memory_controller_{node_, primaries_, replicas_, primary_executor_};
@@ -210,6 +209,8 @@ class NodeDatabaseService final : public DatabaseService {
                         replicas_, router_,  revocations_, caches_};
   RestoreService restores_{node_, catalog_, resolver_};
   RelocationService relocations_{node_, catalog_, primaries_, resolver_};
+  RegionFailover failover_{node_, primaries_,
+                           std::bind_front(&RelocationService::ResumeRelocation, &relocations_)};
   PurgeService purges_{node_, catalog_, control_};
   FleetService fleet_jobs_{{node_, catalog_,
                             [this](RequestConditions conditions) {

@@ -155,6 +155,8 @@ void MemoryController::AdjustMemoryUse() {
   ResizeCache(cache_bytes - released_bytes);
   // Reserved memory puts no database to sleep.
   excess_bytes -= std::min(excess_bytes, released_bytes + reserved_bytes);
+  // Closing a connection returns its huge page to the pool, so the next adjustment frees it.
+  excess_bytes -= std::min(excess_bytes, UnmapHugePageMemories(std::min(excess_bytes, step_bytes)));
   if (excess_bytes > 0)
     excess_bytes = ReclaimFromLargeHolders(excess_bytes, cache_capacity_bytes_ == min_cache_bytes);
   if (excess_bytes > 0) excess_bytes = CloseIdleConnections(excess_bytes);
@@ -165,7 +167,10 @@ void MemoryController::AdjustMemoryUse() {
   }
   if (refused_bytes > 0) {
     cache_growth_time_ = GetTime() + kRetryInterval;
-    if (refused_bytes > released_bytes) CloseIdleConnections(refused_bytes - released_bytes);
+    if (refused_bytes > released_bytes) {
+      CloseIdleConnections(refused_bytes - released_bytes);
+      UnmapHugePageMemories(refused_bytes - released_bytes);
+    }
     budget_.SetFullyReclaimed(cache_capacity_bytes_ == min_cache_bytes &&
                               budget_.IsLargeRequest(refused_bytes));
   }

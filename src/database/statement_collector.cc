@@ -1,5 +1,6 @@
 #include "database/statement_collector.h"
 
+#include "database/common/cluster_poll.h"
 #include "database/common/revocation_tracker.h"
 
 namespace wakedb {
@@ -22,26 +23,14 @@ Result<TopStatements> StatementCollector::FetchTopStatements(
                    catalog_.FindManifest(name, {GetTime() + node_.options.request_timeout}));
   RETURN_IF_ERROR(CheckTokenIssueTime(name, token_issue_time, stored.manifest.revocation_time));
   const std::string message = SerializeValue(stored.manifest.database_id);
-  const auto fetch_statements = [&](const NodeInfo& target) -> Result<StatementList> {
-    ASSIGN_OR_RETURN(const std::string reply,
-                     target.id == node_.GetLocalNode().id
-                         ? HandlePeerRequest(message)
-                         : node_.peers.CallPeer(target, PeerMethod::kListStatements, message,
-                                                GetTime() + kReplyTimeout, nullptr));
-    return DeserializeValue<StatementList>(reply, "statement list");
-  };
   TopStatements top;
   std::map<std::string, StatementTotals> totals_by_sql;
-  TaskGroup group;
-  for (const NodeStatus& status : node_.membership.ListNodes()) {
-    if (status.state == NodeState::kDown) continue;
-    group.SpawnTask([&, target = status.node] {
-      const Result<StatementList> statements = fetch_statements(*target);
-      if (!statements) return top.missing_node_ids.push_back(target->id);
-      for (const auto& [sql, totals] : *statements) totals_by_sql[sql] += totals;
-    });
-  }
-  group.JoinAll();
+  top.missing_node_ids = PollNodes<StatementList>(
+      node_, PeerMethod::kListStatements, message, kReplyTimeout,
+      [&] { return HandlePeerRequest(message); },
+      [&](const StatementList& statements) {
+        for (const auto& [sql, totals] : statements) totals_by_sql[sql] += totals;
+      });
   top.statements.assign(totals_by_sql.begin(), totals_by_sql.end());
   return top;
 }

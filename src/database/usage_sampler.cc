@@ -1,5 +1,6 @@
 #include "database/usage_sampler.h"
 
+#include "database/common/cluster_poll.h"
 #include "runtime/time_slicer.h"
 
 namespace wakedb {
@@ -14,25 +15,13 @@ using NodeSample = std::vector<std::pair<std::string, Usage>>;
 
 UsageSample UsageSampler::SampleCluster(Duration interval) {
   const std::string message = SerializeValue(interval);
-  const auto sample_node = [&](const NodeInfo& target) -> Result<NodeSample> {
-    ASSIGN_OR_RETURN(const std::string reply,
-                     target.id == node_.GetLocalNode().id
-                         ? HandlePeerRequest(message)
-                         : node_.peers.CallPeer(target, PeerMethod::kSampleUsage, message,
-                                                GetTime() + interval + kReplyTimeout, nullptr));
-    return DeserializeValue<NodeSample>(reply, "usage sample");
-  };
   UsageSample sample;
-  TaskGroup group;
-  for (const NodeStatus& status : node_.membership.ListNodes()) {
-    if (status.state == NodeState::kDown) continue;
-    group.SpawnTask([&, target = status.node] {
-      const Result<NodeSample> entries = sample_node(*target);
-      if (!entries) return sample.missing_node_ids.push_back(target->id);
-      for (const auto& [name, usage] : *entries) sample.usage_by_database[name] += usage;
-    });
-  }
-  group.JoinAll();
+  sample.missing_node_ids = PollNodes<NodeSample>(
+      node_, PeerMethod::kSampleUsage, message, interval + kReplyTimeout,
+      [&] { return HandlePeerRequest(message); },
+      [&](const NodeSample& entries) {
+        for (const auto& [name, usage] : entries) sample.usage_by_database[name] += usage;
+      });
   return sample;
 }
 

@@ -191,7 +191,8 @@ class PooledClient final : public HttpClient {
       : max_response_bytes_(options.max_response_bytes),
         host_header_(FormatHostHeader(origin)),
         pools_(GetRuntime().GetWorkerCount()) {
-    for (auto& pool : pools_) pool = std::make_shared<ConnectionPool>(origin, options);
+    const auto reserve = std::make_shared<ConnectionReserve>(options);
+    for (auto& pool : pools_) pool = std::make_shared<ConnectionPool>(origin, options, reserve);
   }
 
   // Only its own worker may destroy a socket while the runtime runs.
@@ -222,7 +223,7 @@ class PooledClient final : public HttpClient {
       Result<ConnectionPool::Connection> connection = pool->AcquireConnection(request, deadline);
       if (!connection) return make_error(error_code, connection.error().message);
       if (request.stop_token.stop_requested()) {
-        pool->ReleaseConnection(std::move(*connection));
+        pool->ReleaseConnection(request, std::move(*connection));
         return make_error(error_code, "cancelled");
       }
       if (request.extends_deadline_by_wait && deadline != kNoDeadline)
@@ -231,7 +232,7 @@ class PooledClient final : public HttpClient {
       ClientExchange exchange(**connection, request, deadline);
       Result<HttpResponse> response = exchange.RunExchange(head, max_response_bytes_);
       if (!exchange.IsConnectionReusable()) connection->reset();
-      pool->ReleaseConnection(std::move(*connection));
+      pool->ReleaseConnection(request, std::move(*connection));
       if (response) return response;
       if (request.stop_token.stop_requested()) {
         pool->RefundConnect();  // Cancellation must not take the rate from waiting requests.

@@ -11,13 +11,6 @@ namespace {
 // Also the idle timeout while the connection budget is scarce.
 constexpr Duration kMaintenanceInterval = 500ms;
 constexpr Duration kBudgetPollInterval = 20ms;
-constexpr Duration kDemandWindow = 15s;
-// Replacing connections that expire unused takes about 1% of a worker's time.
-constexpr int kReplacementTimeDivisor = 100;
-constexpr Duration kMinConnectCpuTime = 1ms;
-// The pool exceeds the peak demand by this fraction of it.
-constexpr size_t kMarginDivisor = 8;
-constexpr size_t kMaxSpareCount = 128;
 // Connections for bulk requests and spare ones are opened up to this many times less often.
 constexpr int kBackgroundIntervalFactor = 5;
 // Their rate also follows the worker's CPU headroom, down to this share.
@@ -44,10 +37,14 @@ bool IsSocketIdle(Socket& socket, bool must_probe) {
 
 Result<ConnectionPool::Connection> ConnectionPool::AcquireConnection(const HttpRequest& request,
                                                                      TimePoint deadline) {
-  if (!request.is_bulk) RecordDemand(acquired_count_ + urgent_waiters_.GetLength() + 1);
+  if (!request.is_bulk) {
+    reserve_->RecordPeakDemand();
+    reserve_->AddDemand();
+  }
   // Only a read can be sent again if the server has just closed the connection.
   if (Connection connection = TakeIdleConnection(/*must_probe=*/!request.IsRead())) {
     ++acquired_count_;
+    if (request.is_bulk) reserve_->AddBulkUse();
     GrowPool();
     return connection;
   }
@@ -70,6 +67,9 @@ Result<ConnectionPool::Connection> ConnectionPool::AcquireConnection(const HttpR
     request.progress->is_waiting_for_connection = false;
     request.progress->connection_wait += wait;
   }
+  const bool has_connection = waiter.result && *waiter.result;
+  if (request.is_bulk && has_connection) reserve_->AddBulkUse();
+  if (!request.is_bulk && !has_connection) reserve_->RemoveDemand();
   if (waiter.result) return std::move(*waiter.result);
   waiters.EraseValue(position);
   return MakeError(ErrorCode::kUnavailable, "{}",
@@ -79,18 +79,21 @@ Result<ConnectionPool::Connection> ConnectionPool::AcquireConnection(const HttpR
                        : "deadline exceeded while connecting");
 }
 
-void ConnectionPool::ReleaseConnection(Connection connection) {
+void ConnectionPool::ReleaseConnection(const HttpRequest& request, Connection connection) {
   --acquired_count_;
+  request.is_bulk ? reserve_->RemoveBulkUse() : reserve_->RemoveDemand();
+  if (connection) reserve_->GetThrottle().RecordResponse();
   // A waiter receives it without TakeIdleConnection().
   if (connection && HasWaiter() && !IsSocketIdle(*connection->socket, /*must_probe=*/false))
     connection.reset();
   if (connection) AddConnection(std::move(connection));
+  ShareIdleConnections();
   GrowPool();
 }
 
 bool ConnectionPool::ProbeForIdleConnection() {
-  if (!idle_connections_.empty()) return true;
-  RecordDemand(acquired_count_ + 1);
+  if (!idle_connections_.empty() || reserve_->HasConnection()) return true;
+  reserve_->RecordPeakDemand();
   GrowPool();
   return false;
 }
@@ -98,6 +101,7 @@ bool ConnectionPool::ProbeForIdleConnection() {
 void ConnectionPool::Close() {
   is_closed_ = true;
   idle_connections_.clear();
+  reserve_->CloseConnections(kNoDeadline);
 }
 
 ConnectionPool::Connection ConnectionPool::TakeIdleConnection(bool must_probe) {
@@ -107,11 +111,20 @@ ConnectionPool::Connection ConnectionPool::TakeIdleConnection(bool must_probe) {
     // saves its replacement.
     const bool takes_oldest =
         now - idle_connections_.front()->last_use_time > options_.idle_timeout / 2 &&
-        acquired_count_ + idle_connections_.size() <= GetTargetSize();
+        reserve_->GetOpenCount() <= GetTargetSize();
     Connection connection =
         std::move(takes_oldest ? idle_connections_.front() : idle_connections_.back());
     takes_oldest ? idle_connections_.pop_front() : idle_connections_.pop_back();
     if (IsSocketIdle(*connection->socket, must_probe)) return connection;
+  }
+  return TakeReservedConnection();
+}
+
+ConnectionPool::Connection ConnectionPool::TakeReservedConnection() {
+  while (Connection connection = reserve_->TakeConnection(GetTime())) {
+    connection->socket->AttachToWorker();
+    // No worker has polled it meanwhile.
+    if (IsSocketIdle(*connection->socket, /*must_probe=*/true)) return connection;
   }
   return nullptr;
 }
@@ -128,6 +141,14 @@ void ConnectionPool::AddConnection(Connection connection) {
     idle_connections_.pop_front();
 }
 
+void ConnectionPool::ShareIdleConnections() {
+  while (options_.keeps_spare_connections && idle_connections_.size() > acquired_count_ &&
+         idle_connections_.front()->socket->DetachFromWorker()) {
+    reserve_->AddConnection(std::move(idle_connections_.front()));
+    idle_connections_.pop_front();
+  }
+}
+
 void ConnectionPool::CompleteFirstWaiter(Result<Connection> result) {
   const bool prefers_bulk =
       ++completed_waiter_count_ % kBulkShareDivisor == 0 && bulk_waiters_.GetLength() > 0;
@@ -138,29 +159,10 @@ void ConnectionPool::CompleteFirstWaiter(Result<Connection> result) {
   waiter.fiber->Resume();
 }
 
-void ConnectionPool::RecordDemand(size_t connection_count) {
-  peak_demands_[0] = std::max(peak_demands_[0], connection_count);
-}
-
-size_t ConnectionPool::GetTargetSize() const {
-  const size_t peak = std::ranges::max(peak_demands_);
-  if (!options_.keeps_spare_connections || peak == 0 || is_closed_ || IsBudgetScarce()) return 0;
-  // The workers' peaks do not coincide. Spares for all of them would make the budget scarce, which
-  // closes every idle connection soon.
-  const size_t max_size =
-      options_.connection_budget->max_count / 3 * 2 / GetRuntime().GetSharedWorkerCount();
-  return std::min(peak + peak / kMarginDivisor + 1, max_size);
-}
-
 // A handshake takes 0.4 to 5 ms, depending on the library and on the system's TLS configuration.
 Duration ConnectionPool::GetConnectInterval() const {
   if (options_.min_connect_interval == Duration::zero()) return {};
   return std::max(options_.min_connect_interval, 2 * mean_connect_cpu_time_);
-}
-
-bool ConnectionPool::IsBudgetScarce() const {
-  const ConnectionBudget& budget = *options_.connection_budget;
-  return budget.open_count > budget.max_count / 4 * 3;
 }
 
 void ConnectionPool::GrowPool() {
@@ -174,10 +176,16 @@ void ConnectionPool::GrowPool() {
 }
 
 TimePoint ConnectionPool::StartConnects() {
-  const size_t size = acquired_count_ + idle_connections_.size();
-  const size_t target_size = std::min(GetTargetSize(), acquired_count_ + kMaxSpareCount);
-  const size_t missing_count = std::max(urgent_waiters_.GetLength() + bulk_waiters_.GetLength(),
-                                        target_size - std::min(size, target_size));
+  while (HasWaiter()) {
+    Connection connection = TakeReservedConnection();
+    if (!connection) break;
+    AddConnection(std::move(connection));
+  }
+  // The connects of other workers count as open connections.
+  const size_t size = reserve_->GetOpenCount() - connect_start_times_.size();
+  const size_t target_size = GetTargetSize();
+  const size_t waiter_count = urgent_waiters_.GetLength() + bulk_waiters_.GetLength();
+  const size_t missing_count = std::max(waiter_count, target_size - std::min(size, target_size));
   if (missing_count == 0) return kNoDeadline;
 
   const TimePoint now = GetTime();
@@ -199,14 +207,19 @@ TimePoint ConnectionPool::StartConnects() {
   const TimePoint next_stall_time =
       (first_active != connect_start_times_.end() ? *first_active : now) + stall_duration;
 
+  ConnectThrottle& throttle = reserve_->GetThrottle();
   while (!is_covered(missing_count)) {
     TimePoint start_time = connect_refill_time_ -
                            min_interval * (static_cast<int64_t>(options_.max_connect_burst) - 1);
     if (is_covered(urgent_waiters_.GetLength()))
       start_time = std::max(start_time, next_background_connect_time_);
     if (start_time > now) return std::min(start_time, next_stall_time);
-    ConnectionCharge charge(options_.connection_budget);
-    if (!charge.IsGranted()) return now + kBudgetPollInterval;
+    if (!connect_start_times_.empty())
+      throttle.RecordIncompleteConnect(connect_start_times_.front(), now);
+    start_time = throttle.TryChargeConnect(/*is_spare=*/is_covered(waiter_count), now);
+    if (start_time > now) return std::min(start_time, next_stall_time);
+    ConnectionCharges charges = reserve_->ChargeConnection();
+    if (!charges.budget.IsGranted()) return now + kBudgetPollInterval;
     connect_refill_time_ = std::max(connect_refill_time_, now) + interval;
     next_background_connect_time_ =
         now + std::chrono::round<Duration>(
@@ -214,9 +227,9 @@ TimePoint ConnectionPool::StartConnects() {
                   std::max(GetCpuHeadroom(), kMinBackgroundRateShare));
     GetRuntime().SpawnFiber(
         GetRuntime().GetWorkerIndex(),
-        [self = shared_from_this(), charge = std::move(charge),
+        [self = shared_from_this(), charges = std::move(charges),
          position = connect_start_times_.insert(connect_start_times_.end(), now)]() mutable {
-          self->RunConnect(std::move(charge), position);
+          self->RunConnect(std::move(charges), position);
         });
   }
   return next_stall_time;
@@ -232,20 +245,25 @@ Result<std::unique_ptr<Socket>> ConnectionPool::ConnectToOrigin() const {
   return options_.tls->HandshakeAsClient(std::move(socket), origin_.address.host, deadline);
 }
 
-void ConnectionPool::RunConnect(ConnectionCharge charge,
+void ConnectionPool::RunConnect(ConnectionCharges charges,
                                 std::list<TimePoint>::iterator start_time) {
   const Duration start_cpu_time = GetRuntime().GetFiberCpuTime();
   Result<std::unique_ptr<Socket>> socket = ConnectToOrigin();
   const Duration duration = GetTime() - *start_time;
+  ConnectThrottle& throttle = reserve_->GetThrottle();
+  socket ? throttle.RecordCompleteConnect(*start_time, GetTime())
+         : throttle.RecordIncompleteConnect(*start_time, GetTime());
   connect_start_times_.erase(start_time);
   if (socket) {
     UpdateMovingMean(mean_connect_duration_, duration);
     UpdateMovingMean(mean_connect_cpu_time_, GetRuntime().GetFiberCpuTime() - start_cpu_time);
-    AddConnection(std::make_unique<ClientConnection>(std::move(charge), std::move(*socket)));
+    AddConnection(std::make_unique<ClientConnection>(std::move(charges), std::move(*socket)));
+    ShareIdleConnections();
   } else {
-    RefundConnect();  // An outage must not delay the recovery.
+    std::ignore = ConnectionCharges(std::move(charges));  // GrowPool() must not count it as open.
+    RefundConnect();                                      // An outage must not delay the recovery.
     // Only a new request starts another attempt.
-    if (idle_connections_.empty()) peak_demands_ = {};
+    if (idle_connections_.empty() && !reserve_->HasConnection()) reserve_->LimitPeakDemand(0);
     next_background_connect_time_ = GetTime() + (HasWaiter() ? Duration() : kMaintenanceInterval);
     if (HasWaiter()) CompleteFirstWaiter(std::unexpected(std::move(socket).error()));
   }
@@ -253,34 +271,27 @@ void ConnectionPool::RunConnect(ConnectionCharge charge,
 }
 
 void ConnectionPool::CloseExpiredConnections(TimePoint now) {
-  const Duration idle_timeout = IsBudgetScarce() ? kMaintenanceInterval : options_.idle_timeout;
+  const Duration idle_timeout =
+      reserve_->IsBudgetScarce() ? kMaintenanceInterval : options_.idle_timeout;
   const size_t initial_count = idle_connections_.size();
   while (!idle_connections_.empty() &&
          now >= idle_connections_.front()->last_use_time + idle_timeout)
     idle_connections_.pop_front();
-  if (idle_connections_.size() == initial_count) return;
-  // Requests no longer keep the pool open, so it keeps only what is cheap to replace.
-  const size_t replaceable_count = options_.idle_timeout / kReplacementTimeDivisor /
-                                   std::max(mean_connect_cpu_time_, kMinConnectCpuTime);
-  const size_t open_count = acquired_count_ + idle_connections_.size();
-  const size_t max_demand =
-      std::max(replaceable_count, open_count - open_count / (kMarginDivisor + 1));
-  for (size_t& demand : peak_demands_) demand = std::min(demand, max_demand);
+  if (reserve_->CloseConnections(now - idle_timeout) || idle_connections_.size() < initial_count)
+    reserve_->ReduceTargetSize(mean_connect_cpu_time_);
 }
 
 void ConnectionPool::RunMaintenance() {
   do {
     const TimePoint now = GetTime();
-    if (now >= demand_window_end_time_) {
-      peak_demands_ = {0, peak_demands_[0]};
-      demand_window_end_time_ = now + kDemandWindow;
-    }
+    reserve_->ExpirePeakDemand(now);
     CloseExpiredConnections(now);
     maintenance_time_ = std::min(StartConnects(), now + kMaintenanceInterval);
     maintenance_fiber_ = &GetRuntime().GetCurrentFiber();
     maintenance_fiber_->Suspend(maintenance_time_);
     maintenance_fiber_ = nullptr;
-  } while (!idle_connections_.empty() || acquired_count_ > 0 || HasWaiter() || GetTargetSize() > 0);
+  } while (!idle_connections_.empty() || acquired_count_ > 0 || HasWaiter() ||
+           GetTargetSize() > 0 || reserve_->HasConnection());
   is_maintenance_started_ = false;
 }
 

@@ -46,13 +46,13 @@ struct SlotHeader {
 struct SegmentTrailer {
   static constexpr ObjectFormat kFormat = {"WREP", 1};
 
-  SlotNumber repeated_slot_count = 0;
+  uint64_t repeated_slot_count = 0;
 
   WAKEDB_FIELDS(repeated_slot_count)
 };
 
 // The last slot of each group of this many is a summary slot.
-inline constexpr SlotNumber kSlotGroupSize = 16;
+inline constexpr uint64_t kSlotGroupSize = 16;
 
 // Encoded segments with their slots.
 using SegmentCopies = std::vector<std::pair<SlotNumber, std::string>>;
@@ -61,7 +61,7 @@ using SegmentCopies = std::vector<std::pair<SlotNumber, std::string>>;
 struct SummaryTrailer {
   static constexpr ObjectFormat kFormat = {"WSUM", 1};
 
-  SlotNumber repeated_slot_count = 0;
+  uint64_t repeated_slot_count = 0;
   // Segments below the watermark. They may omit their repeated records, because the slots that
   // those were assigned to are confirmed too.
   SegmentCopies segment_copies;
@@ -77,7 +77,7 @@ struct SlotContent {
   // Still compressed, and not yet verified.
   std::string chunk_bytes;
   // It holds all records of this many slots before it (A6). 0 if its trailer is unreadable.
-  SlotNumber repeated_slot_count = 0;
+  uint64_t repeated_slot_count = 0;
   SegmentCopies segment_copies;
   // For kDamaged: why the header is unreadable. It names the object.
   std::string damage_description;

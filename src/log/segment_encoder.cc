@@ -6,7 +6,7 @@ namespace {
 // Larger segments are compressed on the thread pool, so that they do not delay the worker.
 constexpr size_t kMaxInlineEncodingBytes = 64 * kKiB;
 // Bounds the size of the summary slot that follows a stalled PUT.
-constexpr SlotNumber kMaxSummarizedSlotCount = 2 * kSlotGroupSize;
+constexpr uint64_t kMaxSummarizedSlotCount = 2 * kSlotGroupSize;
 
 }  // namespace
 

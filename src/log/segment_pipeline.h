@@ -20,7 +20,7 @@ struct AppenderState {
   };
 
   StreamWriter::ConfirmationHandler on_confirmed;
-  SlotNumber max_retained_slots = 0;
+  uint64_t max_retained_slots = 0;
   bool hedges_next_record = false;
   std::optional<RecordRange> appended_range;
   Lsn first_queued_lsn = 0;

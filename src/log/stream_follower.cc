@@ -7,7 +7,7 @@
 namespace wakedb {
 namespace {
 
-constexpr SlotNumber kSweepConcurrency = 512;
+constexpr uint64_t kSweepConcurrency = 512;
 constexpr size_t kMaxRecordBytesPerRead = 16 * kMiB;
 
 }  // namespace
@@ -89,9 +89,9 @@ Status StreamFollower::SweepStream(const StoreContext& context) {
 
 Result<SlotNumber> StreamFollower::ReadPastFirstEmptySlot(const StoreContext& context) {
   // One slot more than F4 needs: by A1 its watermark shows whether the empty slot was lost.
-  const SlotNumber lookahead = mark_->window + 1;
+  const uint64_t lookahead = mark_->window + 1;
   SlotNumber end_slot = next_slot_;
-  for (SlotNumber count = lookahead; next_slot_ == end_slot;
+  for (uint64_t count = lookahead; next_slot_ == end_slot;
        count = std::min(2 * count, kSweepConcurrency)) {
     end_slot += count;
     RETURN_IF_ERROR(ReadSlots(next_slot_, end_slot, context));

@@ -15,21 +15,21 @@ namespace {
 // Enough to finish within T4. More only adds TLS handshakes (journal/takeover-cost.md).
 constexpr size_t kScanConcurrency = 96;
 // The scan reads this far past the window of the last segment, to find segments behind lost slots.
-constexpr SlotNumber kScanLookahead = 256;
+constexpr uint64_t kScanLookahead = 256;
 // A longer scan than the writer's retention limit explains suggests that the writer outruns it.
-constexpr SlotNumber kSlotsPerFarSeal = 4096;
+constexpr uint64_t kSlotsPerFarSeal = 4096;
 // The fan-out of the search for `e`.
-constexpr SlotNumber kProbeFanOut = 16;
+constexpr uint64_t kProbeFanOut = 16;
 // How far a segment's watermark usually trails its slot, at most. A longer lag costs a round.
-constexpr SlotNumber kExpectedWatermarkLag = 16;
+constexpr uint64_t kExpectedWatermarkLag = 16;
 // After this time, the writer may have moved far past the end that a reader found.
 constexpr Duration kMaxProbeAge = 250ms;
 // After this time, the search for segments behind lost slots is repeated even if the end is the
 // same.
 constexpr Duration kMaxLookaheadAge = 3s;
 // The slots around a hint that are read. A busy writer advances by 18 between two probes.
-constexpr SlotNumber kSlotsBeforeHint = 8;
-constexpr SlotNumber kHintProbeCount = 32;
+constexpr uint64_t kSlotsBeforeHint = 8;
+constexpr uint64_t kHintProbeCount = 32;
 // Earlier hedges of a whole window of seals would need new connections.
 constexpr Duration kSealHedgeInterval = 60ms;
 // The read-only scan hedges only stalled GETs.
@@ -193,7 +193,7 @@ class StreamSealer {
   }
 
   // Reads `count` slots in one round, `stride` apart.
-  Status ProbeSlots(SlotNumber first_slot, size_t count, SlotNumber stride) {
+  Status ProbeSlots(SlotNumber first_slot, size_t count, uint64_t stride) {
     return RunConcurrently(count, kScanConcurrency, [&](size_t index) -> Status {
       const SlotNumber slot = first_slot + index * stride;
       if (index_.FindSlot(slot) != nullptr) return {};
@@ -212,7 +212,7 @@ class StreamSealer {
       RETURN_IF_ERROR(ProbeSlots(end_slot, 1, 1));
       if (FindEndSlot() == end_slot) return {};
     }
-    for (SlotNumber stride = kSlotsPerFarSeal / kProbeFanOut; stride > 0; stride /= kProbeFanOut) {
+    for (uint64_t stride = kSlotsPerFarSeal / kProbeFanOut; stride > 0; stride /= kProbeFanOut) {
       const size_t count = kProbeFanOut + 1 + kExpectedWatermarkLag / stride;
       RETURN_IF_ERROR(ProbeSlots(FindEndSlot(), count, stride));
     }
@@ -221,7 +221,7 @@ class StreamSealer {
 
   // T1 in one round, if the end is near `hint`.
   Status ProbeNearHint(SlotNumber hint) {
-    const SlotNumber first_slot = hint - std::min(hint, kSlotsBeforeHint);
+    const SlotNumber first_slot = hint - std::min<uint64_t>(hint, kSlotsBeforeHint);
     RETURN_IF_ERROR(RunConcurrently(2, 2, [&](size_t index) {
       return index == 0 ? RefreshTrimMark() : ProbeSlots(first_slot, kHintProbeCount, 1);
     }));
@@ -232,7 +232,7 @@ class StreamSealer {
 
   // T1. A sliding window of GETs, so that a slow one does not delay the others.
   Status ScanSlots(bool may_seal) {
-    const SlotNumber lookahead = is_end_reported_ ? 0 : mark_.window + kScanLookahead;
+    const uint64_t lookahead = is_end_reported_ ? 0 : mark_.window + kScanLookahead;
     const SlotNumber known_end_slot = FindEndSlot();
     SlotNumber limit = known_end_slot + lookahead;
     StoreContext context{
@@ -245,24 +245,24 @@ class StreamSealer {
     ConditionVariable read_finished;
     Semaphore permits(kScanConcurrency);
     // Returns the number of slots that `slot` repeats.
-    const auto read_slot = [&](SlotNumber slot) -> Result<SlotNumber> {
+    const auto read_slot = [&](SlotNumber slot) -> Result<uint64_t> {
       permits.AcquirePermit();
       Result<SlotContent> content = ReadSlot(slot, context);
       permits.ReleasePermit();
       RETURN_IF_ERROR(content);
       if (content->kind == SlotKind::kEmpty) return 0;
-      const SlotNumber repeated_slot_count = content->repeated_slot_count;
+      const uint64_t repeated_slot_count = content->repeated_slot_count;
       const std::lock_guard lock(mutex);
       if (content->MayHoldSegment()) limit = std::max(limit, slot + 1 + lookahead);
       AddSlotWithCopies(slot, std::move(*content));
       read_finished.NotifyAll();
       return repeated_slot_count;
     };
-    const auto read_group = [&](SlotNumber first_slot, SlotNumber count) -> Status {
+    const auto read_group = [&](SlotNumber first_slot, uint64_t count) -> Status {
       while (count > 0) {
         const SlotNumber slot = first_slot + --count;
         if (!index_.NeedsSlot(slot)) continue;
-        ASSIGN_OR_RETURN(const SlotNumber repeated_slot_count, read_slot(slot));
+        ASSIGN_OR_RETURN(const uint64_t repeated_slot_count, read_slot(slot));
         if (repeated_slot_count == 0) break;
         count -= std::min(count, repeated_slot_count);
       }
@@ -274,7 +274,7 @@ class StreamSealer {
 
     // The read-only scan reads each group from its summary slot down, and skips the slots that it
     // finds copied or repeated (A6).
-    const SlotNumber group_size = may_seal ? 1 : kSlotGroupSize;
+    const uint64_t group_size = may_seal ? 1 : kSlotGroupSize;
     TaskGroup reads;
     for (SlotNumber slot = mark_.first_retained_slot / group_size * group_size;;
          slot += group_size) {
@@ -326,7 +326,7 @@ class StreamSealer {
   // T1: stops a writer that outruns the scan, which has reached `scanned_slot`.
   Status WriteFarSeal(SlotNumber scanned_slot) {
     while (!index_.HasSealFrom(scanned_slot)) {
-      far_seal_distance_ = 2 * std::max<SlotNumber>(far_seal_distance_, mark_.window);
+      far_seal_distance_ = 2 * std::max<uint64_t>(far_seal_distance_, mark_.window);
       RETURN_IF_ERROR(SealSlot(scanned_slot + far_seal_distance_));
     }
     return {};
@@ -353,7 +353,7 @@ class StreamSealer {
   const StoreContext context_;
   SlotIndex index_;
   TrimMark mark_;
-  SlotNumber far_seal_distance_ = 0;
+  uint64_t far_seal_distance_ = 0;
   // The writer's hint shows what a lookahead at that time would have shown.
   bool is_end_reported_ = false;
   // The end that a recent, complete scan found.

@@ -29,7 +29,7 @@ constexpr int kHedgeWindowDivisor = 4;
 // attempts of one (journal/first-transaction.md).
 constexpr size_t kHedgeSlotCount = 2;
 constexpr Duration kFailedSlotRetryDelay = 200ms;
-constexpr SlotNumber kDeleteBatchSize = 1024;
+constexpr uint64_t kDeleteBatchSize = 1024;
 // A running writer spreads a batch over this many round trips. A burst would occupy the connections
 // of its PUTs, and open others that expire before the next batch.
 constexpr size_t kMaxDeleteRoundCount = 48;
@@ -414,7 +414,7 @@ class PipelinedWriter final : public StreamWriter,
   bool is_probe_requested_ = false;
   bool is_serving_probe_requests_ = false;
   SlotNumber first_undeleted_slot_ = 0;
-  std::atomic<SlotNumber> stored_mark_ = 0;
+  std::atomic<SlotNumber> stored_mark_ = SlotNumber();
   std::atomic<bool> stopped_ = false;
   std::atomic<TimePoint> proof_time_ = TimePoint::min();
   std::atomic<TimePoint> lease_expiry_ = TimePoint::min();

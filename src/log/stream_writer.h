@@ -29,7 +29,7 @@ struct StreamOptions {
   size_t max_summarized_segment_bytes = 32 * kKiB;
   size_t max_unconfirmed_bytes = 128 * kMiB;
   // The threshold of LogAppender::IsHoldingBackTrim(). It bounds the slots that a recovery reads.
-  SlotNumber max_retained_slots = 3000;
+  uint64_t max_retained_slots = 3000;
   // How often the trim mark is raised, if it can move.
   Duration trim_interval = 3s;
   // Least time from raising the mark to deleting the slots below it. Safety does not depend on it:

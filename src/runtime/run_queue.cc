@@ -137,7 +137,7 @@ bool RunQueue::QueueRunningFiber(Entry& entry, TimePoint now, TimePoint deadline
 }
 
 RunQueue::Entry* RunQueue::PopEntry(TimePoint now) {
-  load_.UpdateUtilization(now);
+  load_.UpdateUtilization(now, HasWakeBacklog(now));
   ClassState& previous = GetState(running_class_);
   previous.backlog_start_time =
       previous.CanRun(now) ? std::min(previous.backlog_start_time, now) : kNoDeadline;

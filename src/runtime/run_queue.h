@@ -71,8 +71,6 @@ class RunQueue {
   bool HasSteadyReads(TimePoint now) const { return now < steady_reads_end_time_.load(); }
   // Whether a recently started wake had to wait long for its admission.
   bool HasWakeBacklog(TimePoint now) const { return now < wake_backlog_end_time_; }
-  // It excludes WorkClass::kIdle.
-  const WorkerLoad& GetLoad() const { return load_; }
 
  private:
   // A FIFO queue in a deficit round-robin. It is in its class's rotation while it has entries.
@@ -142,6 +140,7 @@ class RunQueue {
   // Since the last sweep.
   size_t read_count_ = 0;
   std::atomic<TimePoint> steady_reads_end_time_ = TimePoint::min();
+  // It excludes WorkClass::kIdle.
   WorkerLoad load_;
 };
 

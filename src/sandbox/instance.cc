@@ -1,5 +1,6 @@
 #include "sandbox/instance.h"
 
+#include <atomic>
 #include <cstring>
 #include <string>
 
@@ -19,6 +20,7 @@ constexpr size_t kHotSharedStateBytes = offsetof(SharedState, input_buffer) + kC
 
 // The memory of the instance that becomes the image.
 char* image_memory = nullptr;
+std::atomic<uint64_t> created_instance_count = 0;
 
 // Serves the guest's initialization, which sees an empty main file.
 class InitializationHost final : public GuestHost {
@@ -64,7 +66,10 @@ Instance::Instance(GuestHost& host, LinearMemory memory)
     : Instance(host, std::move(memory), &GetImage()) {}
 
 Instance::Instance(GuestHost& host, LinearMemory memory, const Image* image)
-    : host_(&host), memory_(std::move(memory)), module_(std::make_unique<w2c_guest>()) {
+    : host_(&host),
+      memory_(std::move(memory)),
+      module_(std::make_unique<w2c_guest>()),
+      id_(InstanceId{++created_instance_count}) {
   char* const data = memory_.GetData();
   auto* const imports = reinterpret_cast<w2c_env*>(module_.get());
   if (image == nullptr) {
@@ -211,7 +216,7 @@ void Instance::RunOnClone(GuestHost& host, absl::FunctionRef<void()> speculate) 
   const w2c_guest saved_module = *module_;
   const uint32_t stack_pointer = module_->w2c_0x5F_stack_pointer;
   if (ViewBytes(stack_pointer, 1).empty() || is_stopped_) return;
-  Result<LinearMemory> other_memory = MemoryClone::AcquireMemory(module_->w2c_memory.size);
+  Result<LinearMemory> other_memory = MemoryClone::AcquireMemory(id_, module_->w2c_memory.size);
   if (!other_memory) return;
   MemoryClone clone({.memory = {memory_.GetData(), module_->w2c_memory.size},
                      .constants = {GetImage().memory.data(), GetImage().constant_bytes},
@@ -229,7 +234,7 @@ void Instance::RunOnClone(GuestHost& host, absl::FunctionRef<void()> speculate) 
   AttachMemory();
   CallGuest(kGuestEnterClone);
   speculate();
-  clone.ReleaseMemory(std::exchange(memory_, *std::move(other_memory)));
+  clone.ReleaseMemory(id_, std::exchange(memory_, *std::move(other_memory)));
   clone_ = nullptr;
   is_stopped_ = false;
   host_ = own_host;

@@ -16,6 +16,7 @@ namespace wakedb {
 
 struct GuestContext;
 struct GuestExit;
+enum class InstanceId : uint64_t;
 class MemoryClone;
 class PrefetchList;
 
@@ -101,6 +102,7 @@ class Instance {
   bool is_stopped_ = false;
   // Set while `memory_` is that of a clone.
   MemoryClone* clone_ = nullptr;
+  const InstanceId id_;
 };
 
 }  // namespace wakedb

@@ -28,6 +28,11 @@ constexpr size_t kMinAccessibleBytes = 4 * kMiB;
 // What a short query touches. It stays resident in the pool.
 constexpr size_t kResidentStart = kGuestStackBytes - 32 * kKiB;
 constexpr size_t kResidentEnd = kGuestStackBytes + 640 * kKiB;
+// A huge page starts at kResidentStart.
+constexpr size_t kHugePageEnd = kResidentStart + kHugePageBytes;
+// Advice on the accessible range then yields no second huge page.
+static_assert(kHugePageEnd <= kMinAccessibleBytes &&
+              kMinAccessibleBytes < kHugePageEnd + kHugePageBytes);
 
 std::atomic<size_t> memory_count = 0;
 
@@ -41,6 +46,7 @@ struct MemoryPool {
   std::mutex mutex;
   // Most recently used last.
   std::deque<PooledMemory> memories ABSL_GUARDED_BY(mutex);
+  std::vector<char*> huge_page_memories ABSL_GUARDED_BY(mutex);
   uint64_t trim_count ABSL_GUARDED_BY(mutex) = 0;
 };
 
@@ -63,15 +69,31 @@ void DiscardPages(char* data, size_t start, size_t end) {
   WAKEDB_CHECK(madvise(data + start, end - start, MADV_DONTNEED) == 0);
 }
 
-char* MapMemory() {
-  void* const data =
-      mmap(nullptr, kReservedBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (data == MAP_FAILED) return nullptr;
-  if (mprotect(static_cast<char*>(data) + kNullGuardBytes, kMinAccessibleBytes - kNullGuardBytes,
-               PROT_READ | PROT_WRITE) == 0) {
-    return static_cast<char*>(data);
+// The address of offset kResidentStart is a multiple of `alignment_bytes`, unless that is 0.
+char* ReserveAddressSpace(size_t alignment_bytes) {
+  void* const mapping = mmap(nullptr, kReservedBytes + alignment_bytes, PROT_NONE,
+                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (mapping == MAP_FAILED) return nullptr;
+  char* const start = static_cast<char*>(mapping);
+  if (alignment_bytes == 0) return start;
+  const size_t offset = -reinterpret_cast<uintptr_t>(start + kResidentStart) % alignment_bytes;
+  if (offset > 0) munmap(start, offset);
+  munmap(start + offset + kReservedBytes, alignment_bytes - offset);
+  return start + offset;
+}
+
+// Returns null if the process has too many.
+char* MapMemory(size_t alignment_bytes = 0) {
+  if (char* const data = ++memory_count <= GetMaxLinearMemoryCount()
+                             ? ReserveAddressSpace(alignment_bytes)
+                             : nullptr) {
+    if (mprotect(data + kNullGuardBytes, kMinAccessibleBytes - kNullGuardBytes,
+                 PROT_READ | PROT_WRITE) == 0) {
+      return data;
+    }
+    munmap(data, kReservedBytes);
   }
-  munmap(data, kReservedBytes);
+  --memory_count;
   return nullptr;
 }
 
@@ -87,6 +109,16 @@ std::optional<PooledMemory> TakePooledMemory() {
   const PooledMemory memory = pool.memories.back();
   pool.memories.pop_back();
   return memory;
+}
+
+// Returns null if none is unused.
+char* TakeHugePageMemory() {
+  MemoryPool& pool = GetPool();
+  const std::lock_guard lock(pool.mutex);
+  if (pool.huge_page_memories.empty()) return nullptr;
+  char* const data = pool.huge_page_memories.back();
+  pool.huge_page_memories.pop_back();
+  return data;
 }
 
 }  // namespace
@@ -120,17 +152,56 @@ size_t TrimLinearMemoryPool(size_t count, uint64_t min_age) {
   }
 }
 
+std::vector<std::span<char>> MapHugePageMemories(size_t count) {
+  std::vector<std::span<char>> huge_pages;
+  // One that grows takes a third mapping, and clones need memories too.
+  while (huge_pages.size() < std::min(count, GetMaxLinearMemoryCount() / 4)) {
+    char* const data = MapMemory(kHugePageBytes);
+    if (data == nullptr) break;
+    // Advice on the huge page alone would split the mapping. A kernel can lack huge pages.
+    madvise(data + kNullGuardBytes, kMinAccessibleBytes - kNullGuardBytes, MADV_HUGEPAGE);
+    huge_pages.emplace_back(data + kResidentStart, kHugePageBytes);
+  }
+  return huge_pages;
+}
+
+void AddHugePageMemory(std::span<char> huge_page) {
+  MemoryPool& pool = GetPool();
+  const std::lock_guard lock(pool.mutex);
+  pool.huge_page_memories.push_back(huge_page.data() - kResidentStart);
+}
+
+size_t UnmapHugePageMemories(size_t size_bytes) {
+  size_t freed_bytes = 0;
+  for (; freed_bytes < size_bytes; freed_bytes += kHugePageBytes) {
+    char* const data = TakeHugePageMemory();
+    if (data == nullptr) break;
+    UnmapMemory(data);
+  }
+  return freed_bytes;
+}
+
 Result<LinearMemory> LinearMemory::CreateMemory() {
   if (const auto memory = TakePooledMemory())
     return LinearMemory(memory->data, memory->resident_end);
-  if (char* const data = ++memory_count <= GetMaxLinearMemoryCount() ? MapMemory() : nullptr)
-    return LinearMemory(data, kGuestStackBytes);
+  if (char* const data = MapMemory()) return LinearMemory(data, kGuestStackBytes);
   return MakeError(ErrorCode::kOverloaded,
-                   "the node has no address space beyond {} SQL connections", --memory_count);
+                   "the node has no address space beyond {} SQL connections", memory_count.load());
+}
+
+Result<LinearMemory> LinearMemory::CreateConnectionMemory() {
+  if (char* const data = TakeHugePageMemory()) return LinearMemory(data, kHugePageEnd);
+  return CreateMemory();
 }
 
 LinearMemory::~LinearMemory() {
   if (data_ == nullptr) return;
+  if (initial_resident_bytes_ == kHugePageEnd) {
+    if (used_bytes_ > kMinAccessibleBytes) ShrinkTo(kMinAccessibleBytes);
+    ClearMemory(kHugePageEnd);
+    AddHugePageMemory({data_ + kResidentStart, kHugePageBytes});
+    return;
+  }
   if (used_bytes_ <= kMinAccessibleBytes) {
     const size_t resident_end = std::clamp(used_bytes_, initial_resident_bytes_, kResidentEnd);
     ClearMemory(resident_end);

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
 #include <utility>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/result.h"
@@ -12,6 +14,7 @@ namespace wakedb {
 inline constexpr size_t kGuestStackBytes = 1 * kMiB;
 // Unmapped, so that a null pointer or an overflow of that stack traps.
 inline constexpr size_t kNullGuardBytes = 64 * kKiB;
+inline constexpr size_t kHugePageBytes = 2 * kMiB;
 
 // The address space of one instance: every 32-bit address plus a guard region. Only a prefix is
 // accessible, and it starts as zeros. Destroyed ones are cleared and reused, because mapping and
@@ -20,6 +23,8 @@ class LinearMemory {
  public:
   // Fails with kOverloaded if the process has too many.
   static Result<LinearMemory> CreateMemory();
+  // Prefers a memory of AddHugePageMemory(), which is faster to access and slower to destroy.
+  static Result<LinearMemory> CreateConnectionMemory();
 
   LinearMemory(LinearMemory&& other) noexcept
       : data_(std::exchange(other.data_, nullptr)),
@@ -63,5 +68,14 @@ size_t GetMaxLinearMemoryCount();
 // Unmaps up to `count` of the memories that have waited for reuse during at least `min_age` earlier
 // calls. Returns how many memories remain.
 size_t TrimLinearMemoryPool(size_t count, uint64_t min_age);
+
+// Maps up to `count` memories whose heap starts in a transparent huge page, and returns those
+// pages, which are not resident yet. With small pages, each cache miss of a connection also misses
+// in the page tables (journal/read-accounting.md).
+std::vector<std::span<char>> MapHugePageMemories(size_t count);
+// Makes one of those memories available. It is reused until UnmapHugePageMemories() frees it.
+void AddHugePageMemory(std::span<char> huge_page);
+// Unmaps unused ones until `size_bytes` are free. Returns the freed size.
+size_t UnmapHugePageMemories(size_t size_bytes);
 
 }  // namespace wakedb

@@ -20,22 +20,34 @@ constexpr size_t kMaxRetainedBytesPerThread = 32 * kMiB;
 // SQLite's smallest page.
 constexpr size_t kMinLoadBytes = 512;
 
+struct RetainedMemory {
+  // Its last clone can have written any accessible byte of `memory`.
+  InstanceId instance_id;
+  LinearMemory memory;
+};
+
 // Most recently used first.
-thread_local std::vector<LinearMemory> retained_memories;
+thread_local std::vector<RetainedMemory> retained_memories;
 
 }  // namespace
 
-Result<LinearMemory> MemoryClone::AcquireMemory(size_t size_bytes) {
+Result<LinearMemory> MemoryClone::AcquireMemory(InstanceId instance_id, size_t size_bytes) {
   size_bytes = std::min(size_bytes, kMaxRetainedBytes);
-  const auto get_size_difference = [&](const LinearMemory& memory) {
-    return std::max(memory.GetUsedBytes(), size_bytes) -
-           std::min(memory.GetUsedBytes(), size_bytes);
+  const auto get_size_difference = [&](const RetainedMemory& retained) {
+    const size_t used_bytes = retained.memory.GetUsedBytes();
+    return std::max(used_bytes, size_bytes) - std::min(used_bytes, size_bytes);
   };
-  const auto closest = std::ranges::min_element(retained_memories, {}, get_size_difference);
-  if (closest == retained_memories.end() || get_size_difference(*closest) > kMaxSizeDifferenceBytes)
-    return LinearMemory::CreateMemory();
-  LinearMemory memory = std::move(*closest);
-  retained_memories.erase(closest);
+  // A statement's passes follow each other, and clearing would be the largest part of each.
+  auto retained = std::ranges::find(retained_memories, instance_id, &RetainedMemory::instance_id);
+  if (retained == retained_memories.end()) {
+    retained = std::ranges::min_element(retained_memories, {}, get_size_difference);
+    if (retained == retained_memories.end() ||
+        get_size_difference(*retained) > kMaxSizeDifferenceBytes)
+      return LinearMemory::CreateMemory();
+    retained->memory.ClearMemory();
+  }
+  LinearMemory memory = std::move(retained->memory);
+  retained_memories.erase(retained);
   return memory;
 }
 
@@ -73,18 +85,18 @@ bool MemoryClone::LoadRange(GuestRange range) {
   return true;
 }
 
-void MemoryClone::ReleaseMemory(LinearMemory memory) {
+void MemoryClone::ReleaseMemory(InstanceId instance_id, LinearMemory memory) {
   static auto& copied_byte_count = RegisterCounter(
       "wakedb_runahead_copied_bytes_total", "Memory of SQL connections copied for speculation");
   copied_byte_count.Increment(copied_bytes_);
   const size_t max_bytes = std::min(kMaxRetainedBytes, original_.size() + kMaxRetainedGrowthBytes);
   if (memory.GetUsedBytes() > max_bytes) memory.ShrinkTo(max_bytes);
-  memory.ClearMemory();
   size_t total_bytes = memory.GetUsedBytes();
-  for (const LinearMemory& retained : retained_memories) total_bytes += retained.GetUsedBytes();
+  for (const RetainedMemory& retained : retained_memories)
+    total_bytes += retained.memory.GetUsedBytes();
   for (; total_bytes > kMaxRetainedBytesPerThread; retained_memories.pop_back())
-    total_bytes -= retained_memories.back().GetUsedBytes();
-  retained_memories.insert(retained_memories.begin(), std::move(memory));
+    total_bytes -= retained_memories.back().memory.GetUsedBytes();
+  retained_memories.insert(retained_memories.begin(), {instance_id, std::move(memory)});
 }
 
 }  // namespace wakedb

@@ -8,6 +8,9 @@
 
 namespace wakedb {
 
+// Unique within the process.
+enum class InstanceId : uint64_t {};
+
 // A temporary copy of an instance's memory, without the pages that SQLite has cached
 // (journal/speculation-clone.md). Each thread reuses the memory of its clones, which therefore
 // stays in the CPU's caches.
@@ -24,8 +27,9 @@ class MemoryClone {
     std::span<const GuestRange, kMaxPageSlabCount> omitted_ranges;
   };
 
-  // Fails like LinearMemory::CreateMemory().
-  static Result<LinearMemory> AcquireMemory(size_t size_bytes);
+  // The memory holds zeros, or what an earlier clone of the same instance has left. Fails like
+  // LinearMemory::CreateMemory().
+  static Result<LinearMemory> AcquireMemory(InstanceId instance_id, size_t size_bytes);
   // Frees the memories that the calling thread keeps for reuse.
   static void FreeRetainedMemories();
 
@@ -33,8 +37,8 @@ class MemoryClone {
 
   // Copies a part of an omitted range. Returns false if a correct guest would not ask for it.
   bool LoadRange(GuestRange range);
-  // Clears all of `memory`, because its next clone can belong to another database.
-  void ReleaseMemory(LinearMemory memory);
+  // Keeps `memory` for reuse by the calling thread.
+  void ReleaseMemory(InstanceId instance_id, LinearMemory memory);
 
  private:
   void CopyRange(size_t start, size_t end);

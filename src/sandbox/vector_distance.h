@@ -12,12 +12,12 @@ struct VectorPair {
   const uint8_t* right;
 };
 
-// Indexes can store the result, so its order of operations is part of the function revision:
-// element i of each complete block of 16 is added to partial sum i. The partial sums are then added
-// in order, and the remaining elements after them. No operation is fused. The cosine distance of
-// kFloat8Vector uses exact sums of integers instead.
-float ComputeDistance(const VectorPair& vectors, VectorMetric metric);
+// Indexes and generated columns can store the result, so it has the bits of libSQL's on x86-64:
+// each sum adds its terms in order, and no operation is fused. The cosine distance of kFloat8Vector
+// uses exact sums of integers. In place of a result above `max_distance`, this can return infinity,
+// which is several times as fast.
+float ComputeDistance(const VectorPair& vectors, VectorMetric metric, float max_distance);
 // The same result from the instructions that every CPU has.
-float ComputeDistancePortably(const VectorPair& vectors, VectorMetric metric);
+float ComputeDistancePortably(const VectorPair& vectors, VectorMetric metric, float max_distance);
 
 }  // namespace wakedb

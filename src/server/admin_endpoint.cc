@@ -218,19 +218,29 @@ Status DeleteDatabase(const AdminRequest& request) {
   return {};
 }
 
-Status ListDeletedDatabases(const AdminRequest& request) {
+// Calls `list_page` with the request's parameters, and removes the `entries` whose names are
+// outside the token's prefix.
+template <typename Listing, typename ListPage, typename Entry>
+Result<Listing> ListPermittedEntries(const AdminRequest& request, ListPage list_page,
+                                     std::vector<Entry> Listing::* entries) {
   ASSIGN_OR_RETURN(const auto limit, request.FindIntegerParameter("limit", kMaxListLimit));
   const std::string name = request.FindParameter("name").value_or("");
   if (!name.empty()) RETURN_IF_ERROR(request.CheckName(name));
   // A cursor is "<name>/<id>", so the names with the prefix follow the prefix itself.
   const std::string cursor =
       std::max(request.FindParameter("cursor").value_or(""), request.name_prefix);
-  ASSIGN_OR_RETURN(
-      DeletedDatabaseListing listing,
-      request.administration.ListDeletedDatabases(name, cursor, limit.value_or(kDefaultListLimit)));
-  std::erase_if(listing.databases,
-                [&](const auto& status) { return !request.CheckName(status.name); });
+  ASSIGN_OR_RETURN(Listing listing, std::invoke(list_page, request.administration, name, cursor,
+                                                limit.value_or(kDefaultListLimit)));
+  std::erase_if(listing.*entries,
+                [&](const Entry& entry) { return !request.CheckName(entry.name); });
   if (listing.next_cursor && !request.CheckName(*listing.next_cursor)) listing.next_cursor.reset();
+  return listing;
+}
+
+Status ListDeletedDatabases(const AdminRequest& request) {
+  ASSIGN_OR_RETURN(const DeletedDatabaseListing listing,
+                   ListPermittedEntries(request, &Administration::ListDeletedDatabases,
+                                        &DeletedDatabaseListing::databases));
   SendJsonResponse(request.exchange, 200, FormatDeletedDatabaseListing(listing));
   return {};
 }
@@ -252,16 +262,9 @@ Status PurgeDeletedDatabases(const AdminRequest& request) {
 }
 
 Status ListBackups(const AdminRequest& request) {
-  ASSIGN_OR_RETURN(const auto limit, request.FindIntegerParameter("limit", kMaxListLimit));
-  const std::string name = request.FindParameter("name").value_or("");
-  if (!name.empty()) RETURN_IF_ERROR(request.CheckName(name));
-  const std::string cursor =
-      std::max(request.FindParameter("cursor").value_or(""), request.name_prefix);
-  ASSIGN_OR_RETURN(BackupListing listing, request.administration.ListBackups(
-                                              name, cursor, limit.value_or(kDefaultListLimit)));
-  std::erase_if(listing.backups,
-                [&](const auto& backup) { return !request.CheckName(backup.name); });
-  if (listing.next_cursor && !request.CheckName(*listing.next_cursor)) listing.next_cursor.reset();
+  ASSIGN_OR_RETURN(
+      const BackupListing listing,
+      ListPermittedEntries(request, &Administration::ListBackups, &BackupListing::backups));
   SendJsonResponse(request.exchange, 200, FormatBackupListing(listing));
   return {};
 }

@@ -89,7 +89,7 @@ OrderedJson DescribeStoredStatus(const DatabaseStatus& status) {
       {"primary_region", status.primary_region},
       {"data_region", status.data_region},
       {"owner", ConvertToJson(status.owner_node_id)},
-      {"epoch", status.epoch},
+      {"epoch", status.epoch.GetValue()},
       {"token", status.has_current_token ? OrderedJson(status.token.ToString()) : OrderedJson()},
       {"page_size", status.page_size},
       {"size_bytes", status.size_bytes},

@@ -1,5 +1,6 @@
 #include "sql/alter_column_syntax.h"
 
+#include "sql/qualified_name.h"
 #include "sql/tokenizer.h"
 
 namespace wakedb {
@@ -27,13 +28,9 @@ std::optional<AlterColumnStatement> ParseAlterColumn(std::string_view sql) {
   Tokenizer tokenizer(sql);
   if (tokenizer.ReadFirstToken() != "ALTER" || tokenizer.ReadToken() != "TABLE")
     return std::nullopt;
-  AlterColumnStatement statement{.table = tokenizer.ReadToken().GetIdentifier()};
-  Token token = tokenizer.ReadToken();
-  if (token == ".") {
-    statement.schema = statement.table;
-    statement.table = tokenizer.ReadToken().GetIdentifier();
-    token = tokenizer.ReadToken();
-  }
+  auto [schema, table, token] = ReadQualifiedName(tokenizer);
+  AlterColumnStatement statement{.table = table.GetIdentifier()};
+  if (!schema.text.empty()) statement.schema = schema.GetIdentifier();
   if (token != "ALTER" || tokenizer.ReadToken() != "COLUMN") return std::nullopt;
   statement.column = tokenizer.ReadToken().GetIdentifier();
   if (tokenizer.ReadToken() != "TO") return std::nullopt;

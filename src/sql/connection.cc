@@ -119,7 +119,7 @@ class SqliteConnection final : public Connection {
 
  private:
   Status CreateInstance() {
-    ASSIGN_OR_RETURN(LinearMemory memory, LinearMemory::CreateMemory());
+    ASSIGN_OR_RETURN(LinearMemory memory, LinearMemory::CreateConnectionMemory());
     state_.emplace(std::move(memory), max_size_bytes_, options_);
     state_->file.AttachGuest(state_->guest);
     if (options_.runahead) state_->file.EnableRunahead(state_->runahead);

@@ -1,6 +1,7 @@
 #include "sql/program_effects.h"
 
 #include "base/error_effect.h"
+#include "sql/qualified_name.h"
 #include "sql/result_writer.h"
 #include "sql/statement_kind.h"
 #include "sql/tokenizer.h"
@@ -26,12 +27,7 @@ bool CreatesTemporaryObject(Tokenizer& tokenizer) {
 
 // `tokenizer` is positioned after PRAGMA.
 bool AssignsAutoVacuum(Tokenizer& tokenizer) {
-  Token name = tokenizer.ReadToken();
-  Token next = tokenizer.ReadToken();
-  if (next == ".") {
-    name = tokenizer.ReadToken();
-    next = tokenizer.ReadToken();
-  }
+  const auto [schema, name, next] = ReadQualifiedName(tokenizer);
   return HasName(name, "AUTO_VACUUM") && !next.EndsStatement();
 }
 

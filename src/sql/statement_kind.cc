@@ -1,6 +1,7 @@
 #include "sql/statement_kind.h"
 
 #include "sql/pragmas.h"
+#include "sql/qualified_name.h"
 #include "sql/tokenizer.h"
 
 namespace wakedb {
@@ -81,12 +82,7 @@ bool EndsAfterTransactionKeyword(Tokenizer& tokenizer) {
 }
 
 StatementKind ClassifyPragma(Tokenizer& tokenizer) {
-  Token name = tokenizer.ReadToken();
-  Token next = tokenizer.ReadToken();
-  if (next == ".") {
-    name = tokenizer.ReadToken();
-    next = tokenizer.ReadToken();
-  }
+  const auto [schema, name, next] = ReadQualifiedName(tokenizer);
   const PragmaRule* rule = FindPragmaRule(name.GetUnquotedText());
   if (rule == nullptr) return kUnknown;
   const bool has_argument = !next.EndsStatement();

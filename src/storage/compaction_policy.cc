@@ -178,12 +178,12 @@ bool IsCompactionOverdue(const StoredSnapshot& snapshot, uint32_t pages_per_rang
          SelectFullestTier(snapshot.layers, pages_per_range).size() >= kOverdueFactor * kFanIn;
 }
 
-bool IsCompactionInherited(const StoredSnapshot& snapshot, DatabaseId database_id,
+bool IsCompactionInherited(const StoredSnapshot& snapshot, StorageId storage_id,
                            uint32_t pages_per_range) {
   StoredSnapshot inherited{.commit = snapshot.commit};
   uint64_t own_page_count = 0;
   for (const LayerInfo& layer : snapshot.layers) {
-    if (layer.id.database_id == database_id) {
+    if (layer.id.database_id == storage_id) {
       own_page_count += layer.page_count;
     } else {
       inherited.layers.push_back(layer);

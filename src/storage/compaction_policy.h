@@ -30,7 +30,7 @@ bool IsCompactionDue(const StoredSnapshot& snapshot, uint32_t pages_per_range);
 bool IsCompactionOverdue(const StoredSnapshot& snapshot, uint32_t pages_per_range);
 // Whether `database_id` is a fork that has written little, and whose source was due already. Each
 // fork of that source would repeat the same compaction, and would stop sharing its inputs.
-bool IsCompactionInherited(const StoredSnapshot& snapshot, DatabaseId database_id,
+bool IsCompactionInherited(const StoredSnapshot& snapshot, StorageId storage_id,
                            uint32_t pages_per_range);
 
 // `page_sets` has the pages of each layer. The result is bounded by a multiple of

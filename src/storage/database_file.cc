@@ -152,7 +152,7 @@ std::shared_ptr<FetchQueue> CreatePrivateQueue(ObjectStore& store, DatabaseId re
 // corruption: a fork or the history can need a layer that its writer's manifest no longer lists.
 // The low half makes the writer of the newest layer the tenant of the requests.
 DatabaseId MakeSnapshotReaderId(const StoredSnapshot& snapshot) {
-  return {.low = snapshot.layers.empty() ? 0 : snapshot.layers.back().id.database_id.low};
+  return {0, snapshot.layers.empty() ? 0 : snapshot.layers.back().id.database_id.low};
 }
 
 // A page's parent can be anywhere in the file, so the trees of an early layer may be known only at
@@ -220,7 +220,7 @@ Result<StoredSnapshot> ImportDatabaseFile(ObjectStore& store, DatabaseId databas
   TransferLimits& limits = node_limits ? *node_limits : own_limits;
   FileReader reader(source, max_size_bytes);
   ASSIGN_OR_RETURN(const FileHeader header, reader.ReadHeader());
-  const LayerWriter::Parameters parameters{.database_id = database_id,
+  const LayerWriter::Parameters parameters{.database_id = GetInitialStorageId(database_id),
                                            .page_size = header.page_size,
                                            .database_page_count = header.page_count,
                                            .is_whole_database = true};

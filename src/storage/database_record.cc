@@ -12,9 +12,7 @@ namespace {
 
 constexpr ObjectFormat kRetirementFormat = {"WKRT", 1};
 
-std::string MakeRetirementPath(DatabaseId database_id) {
-  return "retired/" + database_id.ToString();
-}
+std::string MakeRetirementPath(StorageId storage_id) { return "retired/" + storage_id.ToString(); }
 
 DatabasePhase DeterminePhase(const DatabaseRecord& record, const Manifest& manifest) {
   if (!manifest.is_tombstone && manifest.GetStorageId() == record.database_id) {
@@ -26,8 +24,8 @@ DatabasePhase DeterminePhase(const DatabaseRecord& record, const Manifest& manif
 
 }  // namespace
 
-std::string MakeDatabaseRecordPath(DatabaseId database_id) {
-  return fmt::format("{}{}", kDatabaseRecordPrefix, database_id.ToString());
+std::string MakeDatabaseRecordPath(StorageId storage_id) {
+  return fmt::format("{}{}", kDatabaseRecordPrefix, storage_id.ToString());
 }
 
 Result<DatabaseState> ReadDatabaseState(ObjectStore& store, StorageId storage_id,
@@ -51,7 +49,8 @@ Result<DatabaseState> ReadDatabaseState(ObjectStore& store, StorageId storage_id
 
 Result<DatabaseState> ReadStateByDatabaseId(ObjectStore& store, DatabaseId database_id,
                                             const StoreContext& context) {
-  ASSIGN_OR_RETURN(DatabaseState state, ReadDatabaseState(store, database_id, context));
+  ASSIGN_OR_RETURN(DatabaseState state,
+                   ReadDatabaseState(store, GetInitialStorageId(database_id), context));
   if (state.phase == DatabasePhase::kLive && state.stored.manifest.IsLive()) return state;
   // M5: after the state, because the record is stored before the database leaves.
   ASSIGN_OR_RETURN(const auto record, ReadRelocationRecord(store, database_id, context));
@@ -59,18 +58,17 @@ Result<DatabaseState> ReadStateByDatabaseId(ObjectStore& store, DatabaseId datab
   ASSIGN_OR_RETURN(VersionedManifest stored, ReadManifestOrTombstone(store, record->name, context));
   const bool is_live = !stored.manifest.is_tombstone && stored.manifest.database_id == database_id;
   return DatabaseState{.phase = is_live ? DatabasePhase::kLive : DatabasePhase::kDeleted,
-                       .record = {database_id, record->name},
+                       .record = {GetInitialStorageId(database_id), record->name},
                        .stored = std::move(stored)};
 }
 
-Result<bool> IsDatabaseRetired(ObjectStore& store, DatabaseId database_id,
+Result<bool> IsDatabaseRetired(ObjectStore& store, StorageId storage_id,
                                const StoreContext& context) {
-  return HasObject(store, MakeRetirementPath(database_id), context);
+  return HasObject(store, MakeRetirementPath(storage_id), context);
 }
 
-Status MarkDatabaseRetired(ObjectStore& store, DatabaseId database_id,
-                           const StoreContext& context) {
-  return PutImmutableObject(store, MakeRetirementPath(database_id),
+Status MarkDatabaseRetired(ObjectStore& store, StorageId storage_id, const StoreContext& context) {
+  return PutImmutableObject(store, MakeRetirementPath(storage_id),
                             EncodeEnvelope(kRetirementFormat, ""), context);
 }
 

@@ -40,7 +40,7 @@ struct DatabaseState {
   VersionedManifest stored;
 };
 
-std::string MakeDatabaseRecordPath(DatabaseId database_id);
+std::string MakeDatabaseRecordPath(StorageId storage_id);
 
 Result<DatabaseState> ReadDatabaseState(ObjectStore& store, StorageId storage_id,
                                         const StoreContext& context);
@@ -49,9 +49,9 @@ Result<DatabaseState> ReadDatabaseState(ObjectStore& store, StorageId storage_id
 Result<DatabaseState> ReadStateByDatabaseId(ObjectStore& store, DatabaseId database_id,
                                             const StoreContext& context);
 
-Result<bool> IsDatabaseRetired(ObjectStore& store, DatabaseId database_id,
+Result<bool> IsDatabaseRetired(ObjectStore& store, StorageId storage_id,
                                const StoreContext& context);
-Status MarkDatabaseRetired(ObjectStore& store, DatabaseId database_id, const StoreContext& context);
+Status MarkDatabaseRetired(ObjectStore& store, StorageId storage_id, const StoreContext& context);
 
 // For a reader of `database_id` that found a layer missing. Fails with a retryable error if the
 // layer may have been collected, and succeeds if its absence is corruption.

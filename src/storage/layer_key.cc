@@ -17,13 +17,16 @@ std::string MakeLayerPath(const LayerId& id) {
 std::string MakeLayerKey(const LayerId& id) { return MakePartitionedKey(MakeLayerPath(id)); }
 
 std::optional<LayerId> ParseLayerPath(std::string_view path) {
-  const auto database_id = DatabaseId::ParseHex(path.substr(path.find('/') + 1, 32));
-  if (!database_id) return std::nullopt;
-  LayerId id{.database_id = *database_id};
+  const auto storage_id = StorageId::ParseHex(path.substr(path.find('/') + 1, 32));
+  if (!storage_id) return std::nullopt;
+  uint64_t epoch = 0;
+  uint64_t lsn = 0;
+  uint64_t nonce = 0;
   // The comparison below detects every parse error.
-  std::from_chars(path.begin() + (path.rfind('/') + 1), path.end(), id.epoch);
-  std::from_chars(path.begin() + (path.find('-') + 1), path.end(), id.lsn);
-  std::from_chars(path.begin() + (path.rfind('-') + 1), path.end(), id.nonce, 16);
+  std::from_chars(path.begin() + (path.rfind('/') + 1), path.end(), epoch);
+  std::from_chars(path.begin() + (path.find('-') + 1), path.end(), lsn);
+  std::from_chars(path.begin() + (path.rfind('-') + 1), path.end(), nonce, 16);
+  const LayerId id{*storage_id, epoch, nonce, lsn};
   if (MakeLayerPath(id) != path) return std::nullopt;
   return id;
 }

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/metrics.h"
+#include "base/prefetch.h"
 #include "runtime/time_slicer.h"
 
 namespace wakedb {
@@ -21,6 +22,12 @@ constexpr size_t kMinShardBytes = 16 * kMiB;
 constexpr size_t kEntryOverheadBytes = 256;
 // Bounds the time that closing a database takes, because a destructor cannot yield.
 constexpr size_t kMaxReleasedEntriesPerShard = 128;
+// A lookup misses the CPU's caches for the hash table's group, its slot and the image, one after
+// another. A scan prefetches each of them this many pages ahead (journal/vector-search.md).
+constexpr uint32_t kGroupPrefetchDistance = 8;
+constexpr uint32_t kSlotPrefetchDistance = 5;
+constexpr uint32_t kValuePrefetchDistance = 2;
+constexpr size_t kPrefetchedValueBytes = 4096;
 constexpr size_t kMaxTransientBytesPerShard = 4 * kMiB;
 constexpr size_t kMaxClosedBytesPerShard = 16 * kMiB;
 
@@ -32,6 +39,53 @@ using TenantHook = intrusive::list_base_hook<intrusive::tag<struct TenantTag>>;
 bool IsPageOfHistory(const CacheKey& key, uint64_t history_id) {
   return key.kind == CacheKind::kPage && key.object_id == history_id;
 }
+
+// A search for it prefetches the first slot whose hash matches, instead of reading that slot's key.
+struct PrefetchKey {
+  CacheKey key;
+};
+
+struct KeyHash {
+  using is_transparent = void;  // NOLINT(readability-identifier-naming)
+  size_t operator()(const CacheKey& key) const { return absl::Hash<CacheKey>()(key); }
+  size_t operator()(const PrefetchKey& key) const { return (*this)(key.key); }
+};
+
+struct KeyEqual {
+  using is_transparent = void;  // NOLINT(readability-identifier-naming)
+  bool operator()(const CacheKey& left, const CacheKey& right) const { return left == right; }
+  bool operator()(const CacheKey& stored_key, const PrefetchKey&) const {
+    PrefetchMemory(&stored_key, kCacheLineBytes);
+    return true;
+  }
+};
+
+// Recognizes lookups of pages in about ascending order, as by a scan of a table.
+class ScanDetector {
+ public:
+  // Returns by how many pages `key` advances a scan.
+  uint32_t RecordLookup(const CacheKey& key) {
+    // SQLite allocates a leaf after the overflow pages of its first row.
+    constexpr int64_t kMaxStep = 8;
+    constexpr uint32_t kMinLookupCount = 8;
+    if (key.kind != CacheKind::kPage) return 0;
+    const int64_t step = int64_t{key.position} - max_position_;
+    if (key.object_id != object_id_ || std::abs(step) > kMaxStep) {
+      *this = {};
+      object_id_ = key.object_id;
+      max_position_ = key.position;
+    } else if (step > 0) {
+      max_position_ = key.position;
+      if (++lookup_count_ >= kMinLookupCount) return step;
+    }
+    return 0;
+  }
+
+ private:
+  uint64_t object_id_ = 0;
+  uint32_t max_position_ = 0;
+  uint32_t lookup_count_ = 0;
+};
 
 prometheus::Gauge& GetSizeGauge() {
   static auto& gauge = RegisterGauge("wakedb_memory_cache_bytes",
@@ -57,6 +111,22 @@ class alignas(64) MemoryCache::Shard {
     if (const int16_t count = reuse_count; mark_referenced && count < 1)
       reuse_count.store(count < 0 ? 0 : 1, std::memory_order_relaxed);
     return slot->second.value;
+  }
+
+  void PrefetchGroup(const CacheKey& key) {
+    const std::shared_lock lock(mutex_);
+    entries_.prefetch(key);
+  }
+
+  void PrefetchSlot(const CacheKey& key) {
+    const std::shared_lock lock(mutex_);
+    std::ignore = entries_.find(PrefetchKey{key});
+  }
+
+  void PrefetchValue(const CacheKey& key) {
+    const std::shared_lock lock(mutex_);
+    if (const auto slot = entries_.find(key); slot != entries_.end())
+      PrefetchMemory(slot->second.value.data.get(), kPrefetchedValueBytes);
   }
 
   void InsertEntry(const CacheKey& key, CacheValue value, size_t size_bytes,
@@ -257,7 +327,7 @@ class alignas(64) MemoryCache::Shard {
   }
 
   std::shared_mutex mutex_;
-  absl::flat_hash_map<CacheKey, Slot> entries_;
+  absl::flat_hash_map<CacheKey, Slot, KeyHash, KeyEqual> entries_;
   absl::flat_hash_map<DatabaseId, std::unique_ptr<Tenant>> tenants_;
   std::array<Queue<ShardHook>, kSegmentCount> queues_;
   // In the order in which they were closed.
@@ -297,7 +367,21 @@ void MemoryCache::SetCapacity(size_t capacity_bytes) {
 }
 
 CacheValue MemoryCache::FindEntry(const CacheKey& key) {
-  return GetShard(key).FindEntry(key, /*mark_referenced=*/true);
+  // Only a hint, so the fibers of a thread can share it.
+  static thread_local constinit ScanDetector scan_detector;
+  const uint32_t step = scan_detector.RecordLookup(key);
+  CacheValue value = GetShard(key).FindEntry(key, /*mark_referenced=*/true);
+  for (uint32_t offset = 0; offset < step && value.data; ++offset) {
+    for (const auto& [distance, prefetch] :
+         {std::pair{kGroupPrefetchDistance, &Shard::PrefetchGroup},
+          {kSlotPrefetchDistance, &Shard::PrefetchSlot},
+          {kValuePrefetchDistance, &Shard::PrefetchValue}}) {
+      CacheKey later_key = key;
+      later_key.position += distance - offset;
+      (GetShard(later_key).*prefetch)(later_key);
+    }
+  }
+  return value;
 }
 
 CacheValue MemoryCache::PeekEntry(const CacheKey& key) {

@@ -37,7 +37,7 @@ Result<std::optional<RelocationRecord>> ReadRelocationRecord(ObjectStore& store,
 
 Result<DatabaseId> FindDatabaseId(ObjectStore& store, StorageId storage_id,
                                   const StoreContext& context) {
-  DatabaseId found_id = storage_id;
+  DatabaseId found_id = GetUnrelocatedDatabaseId(storage_id);
   const auto check_record = [&](const ObjectInfo& object) -> Status {
     const auto database_id = DatabaseId::ParseHex(object.key.substr(kRelocationPrefix.size()));
     if (!database_id) return {};

@@ -61,6 +61,8 @@ struct ReadContext {
   bool is_commit_unlikely = false;
   // The reader only waits for the page, and reads it again to use it.
   bool will_read_again = false;
+  // ReadPage() requests no block: it is kTimeout unless the page is in memory or on the disk.
+  bool is_local_only = false;
 
   // A SQL connection adds the CPU time of each program, and the pages that it loads into SQLite.
   Duration cpu_time{};

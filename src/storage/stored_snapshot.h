@@ -14,10 +14,6 @@ namespace wakedb {
 // Orders the layers of one database by when they were written.
 using LayerPosition = std::pair<Epoch, Lsn>;
 
-// Names the objects of a database in one bucket. It is the database's id until the first
-// relocation, and each relocation assigns a new one (M1).
-using StorageId = UniqueId;
-
 // Names a layer object. Names are never reused (G4).
 struct LayerId {
   // Of the database that wrote or copied it. A fork also lists layers of its ancestors.
@@ -119,7 +115,8 @@ struct StoredSnapshot {
 
   uint64_t GetSizeBytes() const { return uint64_t{commit.page_count} * page_size; }
   StorageId GetStorageId(DatabaseId database_id) const {
-    return lineage.storage_id == StorageId() ? database_id : lineage.storage_id;
+    return lineage.storage_id == StorageId() ? GetInitialStorageId(database_id)
+                                             : lineage.storage_id;
   }
 
   bool operator==(const StoredSnapshot&) const = default;

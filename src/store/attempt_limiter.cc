@@ -33,6 +33,12 @@ constexpr size_t kSlowDownHistoryLength = 16;
 
 }  // namespace
 
+Duration GetMaxQueueingTime(const StoreContext& context) {
+  // An attempt that starts just before its deadline is wasted.
+  const Duration max_wait = (context.deadline - GetTime()) / 2;
+  return context.priority == kPrefetch ? std::min(max_wait, kMaxPrefetchWait) : max_wait;
+}
+
 AttemptLimiter::AttemptLimiter(const StoreSchedulerOptions& options, const std::string& direction,
                                Duration min_target_latency, Duration grace_period,
                                size_t max_window_bytes)
@@ -63,10 +69,7 @@ std::optional<AttemptPermit> AttemptLimiter::AcquirePermit(std::string_view key,
                        ComputeChecksum(key),
                        kAttemptOverheadBytes + std::min(size_bytes, kMaxChargedBodyBytes)};
   const TimePoint now = GetTime();
-  // An attempt that starts just before its deadline is wasted.
-  Duration max_wait = (context.deadline - now) / 2;
-  if (context.priority == kPrefetch) max_wait = std::min(max_wait, kMaxPrefetchWait);
-  const StoreContext wait_context{now + max_wait, context.priority,
+  const StoreContext wait_context{now + GetMaxQueueingTime(context), context.priority,
                                   context.tenant != 0 ? context.tenant : permit.key_hash};
 
   std::unique_lock lock(mutex_);

@@ -35,6 +35,9 @@ struct AttemptReport {
   Duration scheduling_delay{};
 };
 
+// Half of the time until the deadline, and less for a prefetch.
+Duration GetMaxQueueingTime(const StoreContext& context);
+
 // Decides when each attempt of one direction (reads or writes) may start. An attempt needs a permit
 // of its key's partition and one of the bucket. Thread-safe.
 class AttemptLimiter {
@@ -45,7 +48,7 @@ class AttemptLimiter {
                  Duration min_target_latency, Duration grace_period = {},
                  size_t max_window_bytes = SIZE_MAX);
 
-  // Waits for at most half of the time until the deadline. Returns nullopt if the request is shed.
+  // Waits for at most GetMaxQueueingTime(). Returns nullopt if the request is shed.
   std::optional<AttemptPermit> AcquirePermit(std::string_view key, size_t size_bytes,
                                              const StoreContext& context);
   // Takes a permit only from spare capacity, and never waits.

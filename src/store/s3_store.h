@@ -30,6 +30,9 @@ struct S3StoreOptions {
   // An S3 Express directory bucket lies in one zone, and each of its listings reads every key of
   // the prefix's directory. So it suits only disposable data.
   bool allows_directory_bucket = false;
+  // Every node of the fleet connects to the buckets of other regions, so it keeps few spare
+  // connections to them.
+  bool is_remote = false;
 };
 
 // Parses s3://BUCKET[/PREFIX][?endpoint=URL&region=REGION&kms_key_id=KEY].

@@ -9,6 +9,7 @@
 #include "runtime/worker_load.h"
 #include "store/attempt_limiter.h"
 #include "store/hedge_policy.h"
+#include "store/load_shedder.h"
 #include "store/scale_duration.h"
 #include "store/store_metrics.h"
 #include "store/store_monitor.h"
@@ -34,6 +35,9 @@ struct StoreRequestPlan {
   std::optional<double> immediate_hedge_count;
   // For a GET: a result of this size cancels the other attempts.
   size_t min_cancelled_bytes = SIZE_MAX;
+  // Whether `shedder` paces its first attempt too, besides hedges and repeated transfers.
+  bool is_optional = false;
+  LoadShedder* shedder = nullptr;
   AttemptLimiter* limiter = nullptr;
   StoreMonitor* monitor = nullptr;
   ObjectStore* backend = nullptr;
@@ -76,6 +80,8 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   static constexpr Duration kProbeInterval = 10s;
   static constexpr Duration kProbeTimeout = 5s;
   static constexpr double kMinBytesPerSecond = 5e6;
+  // The latency of an attempt that waited longer for its worker says little about the bucket.
+  static constexpr Duration kMaxSampledSchedulingDelay = 20ms;
   static constexpr Duration kMinHedgePostponement = 5ms;
   static constexpr Duration kMinRefusedHedgeDelay = 100ms;
   // Requests with this many immediate hedges are few and small, and decide the slowest wakes. They
@@ -104,7 +110,9 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     if (GetTime() >= plan_.context.deadline) return MakeTimeoutError();
     for (Duration delay = kFirstRetryDelay;; delay = std::min(delay * 4, kMaxRetryDelay)) {
       const std::optional<AttemptPermit> permit =
-          plan_.limiter->AcquirePermit(plan_.key, plan_.size_bytes.value_or(0), plan_.context);
+          WaitForShedder()
+              ? plan_.limiter->AcquirePermit(plan_.key, plan_.size_bytes.value_or(0), plan_.context)
+              : std::nullopt;
       if (!permit) {
         return MakeStoreError(ErrorCode::kOverloaded, plan_.operation, plan_.key,
                               "the object store is overloaded");
@@ -119,6 +127,18 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
       if (retry_time >= plan_.context.deadline || IsAbandoned()) return result;
       SleepUntil(retry_time);
     }
+  }
+
+  // Whether `shedder` paces the next attempt that is no hedge.
+  bool IsPaced() const {
+    return plan_.is_optional || (has_undecided_attempt_ && !IsCommit() &&
+                                 plan_.operation == StoreOperation::kGet && plan_.size_bytes);
+  }
+
+  bool WaitForShedder() {
+    return !IsPaced() ||
+           plan_.shedder->WaitToChargeAttempt(plan_.size_bytes.value_or(0),
+                                              GetTime() + GetMaxQueueingTime(plan_.context));
   }
 
   HedgeDelays PlanHedges(const AttemptPermit& permit) const {
@@ -136,8 +156,10 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     }
     HedgeDelays delays =
         plan_.hedge_policy->PlanHedges(plan_.size_bytes, HedgeSchedule::kCongested);
-    // Duplicates of large bodies are what fills a link, so only their stalls are hedged.
-    for (Duration& delay : delays) delay *= congestion != kNone && IsLargeGet() ? 2 : 1;
+    // Duplicates of large bodies are what fills a link, and any duplicate lengthens the backlog of
+    // a worker without headroom. Then only stalls are hedged.
+    const bool hedges_only_stalls = (congestion != kNone && IsLargeGet()) || GetCpuHeadroom() == 0;
+    for (Duration& delay : delays) delay *= hedges_only_stalls ? 2 : 1;
     return delays;
   }
 
@@ -173,7 +195,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
         }
         if (GetTime() < get_hedge_time()) continue;
         // A hedge that waited for a connection would only delay first attempts.
-        if (first_progress_.is_waiting_for_connection ||
+        if (first_progress_.is_waiting_for_connection || IsHedgeShed() ||
             !plan_.backend->ProbeForIdleConnection(plan_.context.priority)) {
           min_hedge_time =
               GetTime() + std::max(kMinHedgePostponement, (GetTime() - start_time) / 4);
@@ -212,6 +234,11 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
       }
     }
     return std::unexpected(std::move(*error));
+  }
+
+  // A hedged PUT is small, and a commit or a claim waits for it.
+  bool IsHedgeShed() const {
+    return plan_.operation == StoreOperation::kGet && !IsCommit() && plan_.shedder->IsShedding();
   }
 
   bool TryStartHedge(const AttemptPermit& original_permit) {
@@ -289,6 +316,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
       progress.extends_deadline_by_upload = true;
       progress.download_stall_timeout = kDownloadStallTimeout;
     }
+    const bool is_paced = kind == AttemptKind::kFirst && IsPaced();
     context.progress = &progress;
     context.stop_token = stop_source_.get_token();
     Transfer transfer;
@@ -323,6 +351,14 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
         has_timed_out ? latency : latency - std::min(latency, progress.connection_wait);
     plan_.limiter->ReleasePermit(permit, {has_timed_out ? StoreOutcome::kTimeout : outcome,
                                           store_latency, size_bytes, scheduling_delay_});
+    if (IsDecided(outcome) || has_timed_out || outcome == StoreOutcome::kTimeout) {
+      LoadShedder::Sample sample{store_latency, {}, size_bytes, IsDecided(outcome)};
+      if (transfer.size_bytes > 0)
+        sample.first_byte_latency = transfer.start_time - start_time - progress.connection_wait;
+      if (scheduling_delay_ <= kMaxSampledSchedulingDelay) plan_.shedder->RecordSample(sample);
+      if (is_paced && IsDecided(outcome))
+        plan_.shedder->CorrectCharge(plan_.size_bytes.value_or(0), size_bytes);
+    }
     if (outcome != StoreOutcome::kCancelled) {
       plan_.monitor->RecordAttempt({plan_.operation, plan_.key, IsDecided(outcome), size_bytes,
                                     store_latency, start_time + latency - first_attempt_time_});

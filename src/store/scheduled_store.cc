@@ -38,6 +38,14 @@ std::vector<double> AddImmediateHedge(std::vector<double> quantiles) {
   return quantiles;
 }
 
+// Other regions have many more nodes, each with fewer samples of the latency. The bucket's own
+// region needs its rate back soon, for takeovers and retries (journal/store-overload.md).
+LoadShedder::Options MakeShedderOptions(const StoreSchedulerOptions& options) {
+  return {.doubling_time = options.is_remote ? 2s : 200ms,
+          .target_delay = options.is_remote ? 100ms : 300ms,
+          .max_waiter_count = options.max_queue_length};
+}
+
 bool IsPartOfLongQuery(const StoreContext& context) {
   return current_work_tag.work_class == WorkClass::kBackground &&
          (context.priority == StorePriority::kPrefetch ||
@@ -50,12 +58,14 @@ class ScheduledStore final : public ObjectStore,
   ScheduledStore(std::shared_ptr<ObjectStore> backend, const StoreSchedulerOptions& options)
       : backend_(std::move(backend)),
         bucket_name_(options.bucket_name),
+        is_remote_(options.is_remote),
         hedge_requests_(options.hedge_requests),
         hedge_large_gets_early_(options.hedge_large_gets_early),
         min_cancelled_get_bytes_(options.min_cancelled_get_bytes),
         read_limiter_(options, "read", kMinReadTargetLatency, kReadGracePeriod,
                       options.max_read_window_bytes),
         write_limiter_(options, "write", kMinWriteTargetLatency),
+        load_shedder_(MakeShedderOptions(options)),
         get_hedge_policy_(options.get_hedge_quantiles, options.steady_get_hedge_quantiles,
                           kMaxHedgedGetBytes),
         put_hedge_policy_(options.put_hedge_quantiles, {}, kMaxHedgedPutBytes),
@@ -143,6 +153,13 @@ class ScheduledStore final : public ObjectStore,
     return context.round_request_count > 0 ? HedgeSchedule::kCostly : HedgeSchedule::kEarly;
   }
 
+  // Whether the bucket's own region can keep serving without the request.
+  bool IsOptional(StoreOperation operation, bool has_size, const StoreContext& context) const {
+    if (context.priority == StorePriority::kCommit) return false;
+    return context.priority == StorePriority::kBackground || context.is_bulk ||
+           (is_remote_ && operation == StoreOperation::kGet && has_size);
+  }
+
   // Copies `arguments`, because an attempt can outlive the call.
   template <typename T, typename... Parameters, typename... Arguments>
   std::function<Result<T>(const std::string&, const StoreContext&)> BindBackend(
@@ -156,6 +173,8 @@ class ScheduledStore final : public ObjectStore,
   template <typename T>
   Result<T> ExecutePlan(StoreRequestPlan<T> plan) {
     plan.limiter = IsWrite(plan.operation) ? &write_limiter_ : &read_limiter_;
+    plan.shedder = &load_shedder_;
+    plan.is_optional = IsOptional(plan.operation, plan.size_bytes.has_value(), plan.context);
     plan.monitor = &monitor_;
     plan.backend = backend_.get();
     if (plan.operation == StoreOperation::kGet && IsPartOfLongQuery(plan.context))
@@ -227,12 +246,14 @@ class ScheduledStore final : public ObjectStore,
 
   const std::shared_ptr<ObjectStore> backend_;
   const std::string bucket_name_;
+  const bool is_remote_;
   const bool hedge_requests_;
   const bool hedge_large_gets_early_;
   const size_t min_cancelled_get_bytes_;
   // Stores limit reads and writes separately.
   AttemptLimiter read_limiter_;
   AttemptLimiter write_limiter_;
+  LoadShedder load_shedder_;
   HedgePolicy get_hedge_policy_;
   HedgePolicy put_hedge_policy_;
   // For a PUT that is a query's round, and that no later PUT repeats (journal/one-round-wake.md).

@@ -10,6 +10,9 @@ namespace wakedb {
 struct StoreSchedulerOptions {
   // For error messages.
   std::string bucket_name;
+  // The bucket is another region's. Reads of its layers and packs then yield to that region's own
+  // requests while it is slow.
+  bool is_remote = false;
   // Attempts in flight, for reads and for writes. kCommit has an allowance of this size to itself.
   size_t max_concurrency = 2048;
   // Limits the congestion window of reads, whose bodies take memory.
@@ -36,8 +39,8 @@ struct StoreSchedulerOptions {
 };
 
 // Wraps `backend`, which makes one attempt per call, with priorities, fairness between tenants,
-// adaptive concurrency, congestion control, hedging, and jittered retries of identical bytes until
-// the deadline.
+// adaptive concurrency, congestion control, load shedding, hedging, and jittered retries of
+// identical bytes until the deadline.
 //
 // If one attempt of a conditional PUT is refused while another has an unknown outcome, the object
 // is read back: identical bytes mean done, and anything else is kOutcomeUnknown. The bytes of a

@@ -18,7 +18,7 @@ TEST(LsnTimeline, RejectsAReadBelowItsBoundOrToken) {
 TEST(LsnTimeline, CountsAnInvisibleCommitUntilTheEnd) {
   LsnTimeline acknowledgements;
   LsnTimeline replica;
-  for (const Lsn lsn : {1, 2, 3}) acknowledgements.RecordLsn(lsn, TimePoint(lsn * 10ns));
+  for (const Lsn lsn : {1, 2, 3}) acknowledgements.RecordLsn(lsn, TimePoint(lsn.GetValue() * 10ns));
   replica.RecordLsn(2, TimePoint(95ns));
   const Histogram lag = acknowledgements.ComputeLag(replica, TimePoint(15ns), TimePoint(400ns));
   EXPECT_EQ(lag.GetCount(), 2);

@@ -458,5 +458,20 @@ TEST(Membership, RequestRateIsLinearAndEveryNodeLearnsOfFailure) {
   RunSeeds(regions, std::bind_front(test, 1.1, 2.5), 1);
 }
 
+// With every read at the rate of probes and hedged at once, they were 418 GETs a second.
+TEST(Membership, SilentNodeCausesFewHeartbeatReads) {
+  std::string regions;
+  while (regions.size() < 24) regions += "abcdefghijkl";
+  const auto test = [](TestCluster& cluster) {
+    for (size_t index = 1; index < cluster.nodes.size(); ++index)
+      cluster.SetPartitioned(0, {index}, true);
+    SleepFor(3s);
+    const size_t initial_count = cluster.store->GetStatistics().get_count;
+    SleepFor(5s);
+    EXPECT_LT((cluster.store->GetStatistics().get_count - initial_count) / 5, 80);
+  };
+  RunSeeds(regions, test, 1);
+}
+
 }  // namespace
 }  // namespace wakedb

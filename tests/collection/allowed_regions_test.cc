@@ -182,6 +182,59 @@ TEST(AllowedRegions, BindsForksAndUndeletedDatabases) {
   });
 }
 
+Status PurgeById(TestCluster& cluster, const std::string& name, DatabaseId database_id) {
+  RETURN_IF_ERROR(cluster.CallAdministration("us-0", &Administration::PurgeDeletedDatabases, name,
+                                             std::optional(database_id)));
+  return {};
+}
+
+// Deletes `name`, and returns the id that its undeletion as `new_name` has.
+DatabaseId DeleteAndUndelete(TestCluster& cluster, const std::string& name,
+                             const std::string& new_name) {
+  EXPECT_OK(cluster.DeleteDatabase("us-0", name, /*purges=*/false));
+  const UndeleteRequest request{.source = {name}, .new_name = new_name};
+  return cluster.CallAdministration("us-0", &Administration::UndeleteDatabase, request)
+      .value()
+      .token.database_id;
+}
+
+TEST(AllowedRegions, RestrictionCoversDeletedForksAndTheirForks) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    constexpr ErrorCode kCode = ErrorCode::kInvalidArgument;
+    const DatabaseSettings restriction{.allowed_regions = Regions{"us"}};
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_OK(CreateFork(cluster, "narrow", restriction));
+    ASSERT_OK(cluster.DeleteDatabase("us-0", "narrow", /*purges=*/false));
+    const DatabaseId fork_id = CreateFork(cluster, "fork", {}).value().token.database_id;
+    const DatabaseId successor_id = DeleteAndUndelete(cluster, "fork", "successor");
+    EXPECT_ERROR(UpdateSettings(cluster, restriction), kCode,
+                 "deleted fork with id " + fork_id.ToString());
+    ASSERT_OK(PurgeById(cluster, "fork", fork_id));
+    EXPECT_ERROR(UpdateSettings(cluster, restriction), kCode,
+                 "fork with id " + successor_id.ToString());
+    ASSERT_OK(UpdateSettings(cluster, restriction, "successor"));
+    EXPECT_OK(UpdateSettings(cluster, restriction));
+  });
+}
+
+TEST(AllowedRegions, RestrictionCoversEachPredecessorOfARelocatedDatabase) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    constexpr ErrorCode kCode = ErrorCode::kInvalidArgument;
+    const DatabaseSettings restriction{.allowed_regions = Regions{"eu"}};
+    const DatabaseId first_id =
+        cluster.CreateItemsDatabase("us-0").value().response.token.database_id;
+    const DatabaseId second_id = DeleteAndUndelete(cluster, "db", "second");
+    DeleteAndUndelete(cluster, "second", "db");
+    ASSERT_OK(UpdateSettings(cluster, {.primary_region = "eu"}));
+    SleepFor(30s);
+    EXPECT_ERROR(UpdateSettings(cluster, restriction), kCode, second_id.ToString());
+    ASSERT_OK(PurgeById(cluster, "second", second_id));
+    EXPECT_ERROR(UpdateSettings(cluster, restriction), kCode, first_id.ToString());
+    ASSERT_OK(PurgeById(cluster, "db", first_id));
+    EXPECT_OK(UpdateSettings(cluster, restriction));
+  });
+}
+
 TEST(AllowedRegions, ImportThroughAnotherRegionLeavesNoCopyThere) {
   const auto test = [](CollectionFixture& fixture) {
     TestCluster& cluster = fixture.cluster;

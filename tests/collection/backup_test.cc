@@ -404,6 +404,32 @@ TEST(Backup, RestoredDatabaseAnswersBeforeItsCopyAndKeepsThePurgePending) {
   });
 }
 
+TEST(Backup, CrashedRestoreDelaysAPurgeOnlyForItsOwnTimeout) {
+  TestClusterOptions options = MakeCollectingOptions();
+  options.database.collection.creation_timeout = 24h;
+  options.database.sql.write_statement_timeout = 1min;
+  RunWithBackups(options, [](BackupFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    SleepFor(kMaxLag);
+    // The marker follows the pin, and precedes the manifest.
+    fixture.HoldRequests(StoreOperation::kPut, "index/copy");
+    TaskGroup restore;
+    restore.SpawnTask([&] { EXPECT_FALSE(fixture.RestoreBackup("copy", {"db"})); });
+    fixture.WaitForHeldRequest();
+    fixture.cluster.KillNode("us-0");
+    fixture.ReleaseRequests();
+    restore.JoinAll();
+    fixture.cluster.StartNode("us-0");
+    ASSERT_OK_AND_ASSIGN(const JobId job_id, fixture.PurgeDatabase("db"));
+    SleepFor(1min);
+    EXPECT_TRUE(fixture.IsJobRunning(job_id));
+    ASSERT_OK(fixture.WaitForJob(job_id));
+    EXPECT_EQ(fixture.ListBackupPaths("layers/"), PathSet());
+    EXPECT_EQ(fixture.ListPaths("layers/"), PathSet());
+    EXPECT_EQ(fixture.ListPaths("restores/"), PathSet());
+  });
+}
+
 TEST(Backup, ForksShareLayersUntilTheirSourceIsPurged) {
   RunWithBackups(MakeCollectingOptions(), [](BackupFixture& fixture) {
     ASSERT_OK(fixture.CreateDatabase("template"));

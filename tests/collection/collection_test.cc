@@ -110,7 +110,7 @@ TEST(Collection, ScanRateIsFixedAndSleepingDatabasesGetNoWrite) {
 
     const uint64_t list_count = fixture.bucket.GetStatistics().list_count;
     const Manifest source = fixture.GetManifest("db");
-    EXPECT_EQ(ListPinnedLayers(*fixture.store, source.database_id, {kNoDeadline}).value().size(),
+    EXPECT_EQ(ListPinnedLayers(*fixture.store, source.GetStorageId(), {kNoDeadline}).value().size(),
               source.snapshot.layers.size());
     EXPECT_LT(fixture.bucket.GetStatistics().list_count - list_count, 100);
   };

@@ -112,8 +112,9 @@ TEST(Deletion, TombstoneOfAnInterruptedDeletionIsArchivedByACreatorOrCollector) 
         ASSERT_OK(fixture.CreateDatabase("db"));
       }
       SleepFor(1min);
-      EXPECT_EQ(fixture.ListPaths("deleted/"),
-                PathSet{MakeDeletedManifestPath("db", stored.manifest.database_id)});
+      EXPECT_EQ(
+          fixture.ListPaths("deleted/"),
+          PathSet{MakeDeletedManifestPath("db", GetInitialStorageId(stored.manifest.database_id))});
       ASSERT_OK(UndeleteDatabase(fixture, {{"db"}, {}, "copy"}));
       EXPECT_TRUE(fixture.HasContent("copy", file));
     });

@@ -276,5 +276,44 @@ TEST(Migration, CannotEndItsTransaction) {
   }
 }
 
+// Starts a `patch` job on databases of "eu" and then one of "us". The bucket of "eu" fails at the
+// job's first change of a manifest.
+Job StartJobBeforeOutage(CollectionFixture& fixture) {
+  for (size_t index = 0; index < kDatabaseCount; ++index) {
+    const DatabaseSettings settings{.primary_region = index + 1 < kDatabaseCount ? "eu" : "us"};
+    EXPECT_OK(fixture.cluster.CallAdministration("us-0", &Administration::CreateDatabase,
+                                                 MakeName(index), settings));
+  }
+  SleepFor(5s);
+  MemoryStore& bucket = fixture.cluster.GetBucket("eu");
+  bucket.SetInterceptor([&bucket](const InterceptedRequest& request, RequestBehavior&) {
+    if (IsPut(request, "manifests/app-")) bucket.SetOutage(true);
+  });
+  FleetJobRequest request = MakeRequest(FleetJobKind::kPatch);
+  request.settings.max_size_bytes = kGiB;
+  request.concurrency = 1;
+  return StartJob(fixture, request).value();
+}
+
+TEST(FleetJob, RetriesAnUnreachableBucketForOneTimeoutOfItsRegion) {
+  TestClusterOptions options = MakeFleetOptions();
+  options.regions = {"us", "eu"};
+  const auto test_short_outage = [](CollectionFixture& fixture) {
+    const JobId id = StartJobBeforeOutage(fixture).id;
+    SleepFor(90s);
+    fixture.cluster.GetBucket("eu").SetInterceptor(nullptr);
+    fixture.cluster.GetBucket("eu").SetOutage(false);
+    ExpectCounts(fixture.WaitForJob(id).value(), JobState::kSucceeded, kDatabaseCount);
+  };
+  RunWithFixture(test_short_outage, options);
+  const auto test_long_outage = [](CollectionFixture& fixture) {
+    const JobId id = StartJobBeforeOutage(fixture).id;
+    const TimePoint start_time = GetTime();
+    ExpectCounts(fixture.WaitForJob(id).value(), JobState::kFailed, 1, kDatabaseCount - 1);
+    EXPECT_LT(GetTime() - start_time, 4min);
+  };
+  RunWithFixture(test_long_outage, options);
+}
+
 }  // namespace
 }  // namespace wakedb

@@ -309,7 +309,8 @@ TEST(PurgeJob, HintOfAFailedRequestSparesALaterRestorableDeletion) {
       TestCluster& cluster = fixture.cluster;
       ASSERT_OK_AND_ASSIGN(const CommitToken token, fixture.CreateDatabase("db"));
       const std::string expected_file = fixture.ExportDatabase("db").value();
-      ASSERT_OK(WritePurgeHint(*fixture.store, "db", token.database_id, {kNoDeadline}));
+      ASSERT_OK(WritePurgeHint(*fixture.store, "db", GetInitialStorageId(token.database_id),
+                               {kNoDeadline}));
       ASSERT_OK(cluster.CallAdministration("us-0", &Administration::UpdateDatabase, "db",
                                            DatabaseSettings{region}));
       SleepFor(1min);

@@ -31,8 +31,8 @@ void DamageRecord(CollectionFixture& fixture, StorageId storage_id) {
 }
 
 std::string GetPinKey(CollectionFixture& fixture, const std::string& fork_name) {
-  const auto state =
-      ReadDatabaseState(*fixture.store, fixture.GetManifest(fork_name).database_id, {kNoDeadline});
+  const auto state = ReadDatabaseState(
+      *fixture.store, fixture.GetManifest(fork_name).GetStorageId(), {kNoDeadline});
   return MakePartitionedKey(state.value().record.pin_path);
 }
 
@@ -188,10 +188,10 @@ TEST(Purge, DamagedRecordsKeepALiveForkAndDoNotHideItsPurgedAncestors) {
     ASSERT_OK(fixture.ForkDatabase("grandchild", {"child"}));
     const DatabaseId child_id = fixture.GetManifest("child").database_id;
     for (const char* name : {"db", "child", "grandchild"})
-      DamageRecord(fixture, fixture.GetManifest(name).database_id);
+      DamageRecord(fixture, fixture.GetManifest(name).GetStorageId());
     for (const char* name : {"db", "child"}) ASSERT_OK(DeleteAndPurge(fixture, name));
     EXPECT_TRUE(fixture.HasContent("grandchild", expected_file));
-    DamageRecord(fixture, child_id);
+    DamageRecord(fixture, GetInitialStorageId(child_id));
     ASSERT_OK(DeleteAndPurge(fixture, "grandchild"));
     fixture.ExpectNoDatabaseObjects();
   };
@@ -208,8 +208,8 @@ TEST(Purge, HintWithADamagedRecordSelectsOnlyADeletedDatabase) {
     ASSERT_OK(SwapManifest(*fixture.store, "db", stored, {kNoDeadline}));
     ASSERT_OK(fixture.CreateDatabase("db"));
     for (const DatabaseId id : {deleted_id, fixture.GetManifest("db").database_id}) {
-      ASSERT_OK(WritePurgeHint(*fixture.store, "db", id, {kNoDeadline}));
-      DamageRecord(fixture, id);
+      ASSERT_OK(WritePurgeHint(*fixture.store, "db", GetInitialStorageId(id), {kNoDeadline}));
+      DamageRecord(fixture, GetInitialStorageId(id));
     }
     ASSERT_OK(fixture.ExecuteSql("db", kInsertItem));
     ASSERT_OK(fixture.cluster.CallAdministration("us-0", &Administration::PurgeDeletedDatabases,

@@ -1,3 +1,4 @@
+#include "base/metrics.h"
 #include "tests/database/test_cluster.h"
 
 namespace wakedb {
@@ -59,6 +60,29 @@ TEST(DiskCache, AJoinReadsEachLevelOfATreeInOneBatch) {
     EXPECT_GE(disk.read_count - initial_read_count, 30);
     EXPECT_EQ(result->response.timing.store_request_count, 0);
     EXPECT_LT(GetTime() - start_time, 15 * disk.latency);
+  });
+}
+
+TEST(DiskCache, LoadingASchemaOfManyPagesRunsNoPass) {
+  RunWithCluster({.nodes_per_region = 1, .has_disk_cache = true}, [](TestCluster& cluster) {
+    CreateLocalDatabase(cluster);
+    // Each definition takes most of a page.
+    for (int index = 0; index < 40; ++index) {
+      ASSERT_OK(cluster.ExecuteSql("us-0", {fmt::format("CREATE TABLE t{}(value DEFAULT '{}')",
+                                                        index, std::string(3000, 'x'))}));
+    }
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::SleepDatabase, std::string("db"),
+                                         CacheDrop::kMemory));
+    SleepFor(2s);
+    SimulatedCacheDirectory& disk = cluster.GetDisk("us-0");
+    disk.latency = 100us;
+    const auto& pass_count =
+        RegisterCounter("wakedb_runahead_passes_total", "Speculative executions of a program");
+    const double initial_pass_count = pass_count.Value();
+    const uint64_t initial_read_count = disk.read_count;
+    EXPECT_EQ(cluster.ExecuteSql("us-0", {"SELECT count(*) FROM t39"})->GetInteger(), 0);
+    EXPECT_GE(disk.read_count - initial_read_count, 6);
+    EXPECT_EQ(pass_count.Value(), initial_pass_count);
   });
 }
 

@@ -89,17 +89,21 @@ TEST(Fairness, ManyDatabasesThatEachStayWithinTheirBurstAreIsolated) {
   }
 }
 
-TEST(Fairness, ProgramsThatMostlyWaitForPagesAreNotIsolated) {
+// Returns how many of 30 concurrent programs that mostly wait for pages restart in isolation.
+double CountRestartsOfColdPrograms(bool wakes_databases_first) {
   const auto& restart_count =
       RegisterCounter("wakedb_isolated_programs_total", "", {{"event", "restarted"}});
   constexpr size_t kDatabaseCount = 30;
-  const std::string create_sql = "CREATE TABLE blobs AS SELECT randomblob(20000) AS value";
+  std::string create_sql = "CREATE TABLE blobs AS SELECT randomblob(20000) AS value";
+  // An awake database has loaded its layer indexes, so it needs more misses for as long a wait.
+  if (wakes_databases_first) create_sql += " FROM (VALUES (1), (2), (3), (4))";
   TestClusterOptions options{.nodes_per_region = 1};
   options.store_profile = "s3-slow";
   options.database.sql.runahead = false;  // Its passes would also run the series.
   StorageOptions& storage = options.database.storage;
   storage.working_set_pack_bytes = storage.tree_pack_bytes = 0;
   storage.read_ahead = false;
+  double added_count = 0;
   RunWithCluster(options, [&](TestCluster& cluster) {
     ASSERT_OK(RunConcurrently(kDatabaseCount, kDatabaseCount, [&](size_t index) -> Status {
       const std::string name = std::to_string(index);
@@ -110,6 +114,10 @@ TEST(Fairness, ProgramsThatMostlyWaitForPagesAreNotIsolated) {
                                         CacheDrop::kMemory);
     }));
     SleepFor(10s);
+    for (size_t index = 0; wakes_databases_first && index < kDatabaseCount; ++index)
+      ASSERT_OK(
+          TestCluster::Client(cluster, "us-0", std::to_string(index)).ExecuteSql({"SELECT 1"}));
+    if (wakes_databases_first) SleepFor(2s);
     const double initial_count = restart_count.Value();
     ASSERT_OK(RunConcurrently(kDatabaseCount, kDatabaseCount, [&](size_t index) -> Status {
       TestCluster::Client client(cluster, "us-0", std::to_string(index));
@@ -118,8 +126,17 @@ TEST(Fairness, ProgramsThatMostlyWaitForPagesAreNotIsolated) {
       EXPECT_GT(result.response.timing.page_wait_time, 50ms);
       return {};
     }));
-    EXPECT_EQ(restart_count.Value(), initial_count);
+    added_count = restart_count.Value() - initial_count;
   });
+  return added_count;
+}
+
+TEST(Fairness, WakesThatMostlyWaitForPagesAreNotIsolated) {
+  EXPECT_EQ(CountRestartsOfColdPrograms(/*wakes_databases_first=*/false), 0);
+}
+
+TEST(Fairness, ColdProgramsOfManyAwakeDatabasesAreIsolated) {
+  EXPECT_GT(CountRestartsOfColdPrograms(/*wakes_databases_first=*/true), 0);
 }
 
 TEST(Fairness, SaturatedNodeKeepsCommittingAndIsNotTakenOver) {

@@ -1,3 +1,4 @@
+#include "sandbox/linear_memory.h"
 #include "storage/manifest.h"
 #include "tests/database/test_cluster.h"
 
@@ -69,6 +70,17 @@ const MemoryBudget& GetBudget(TestCluster& cluster, const std::string& node_id) 
 void SetResidentPercent(TestCluster& cluster, const std::string& node_id, size_t percent) {
   cluster.GetProcess(node_id).SetResidentBytes(percent * kMiB);
   SleepFor(50ms);
+}
+
+TEST(MemoryPools, OnlyMemoryPressureFreesPreallocatedConnectionMemories) {
+  for (const size_t resident_percent : {68, 80}) {
+    RunWithCluster(kOptions, [&](TestCluster& cluster) {
+      std::ranges::for_each(MapHugePageMemories(3), AddHugePageMemory);
+      SetResidentPercent(cluster, "us-0", resident_percent);
+      SleepFor(2s);
+      EXPECT_EQ(UnmapHugePageMemories(SIZE_MAX) / kHugePageBytes, resident_percent < 70 ? 3 : 0);
+    });
+  }
 }
 
 TEST(MemoryPools, TailIsReservedFromItsCommitUntilItsFlush) {

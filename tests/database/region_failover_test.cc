@@ -161,5 +161,22 @@ TEST(RegionFailover, PurgeErasesTheLogOfTheSubstitute) {
   });
 }
 
+TEST(RegionFailover, HandBackResumesTheRelocationThatTheFailureInterrupted) {
+  TestClusterOptions options = MakeOptions();
+  options.database.idle_timeout = options.database.collection.pass_interval = 24h;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    SleepFor(5s);
+    KillRegion(cluster);
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::UpdateDatabase, "db",
+                                         DatabaseSettings{.primary_region = "eu"}));
+    SleepFor(kRecoveryTarget);
+    ASSERT_EQ(cluster.ExecuteSql("us-0", {kInsertItem}).value().response.region, "us");
+    for (const char* node_id : kLostNodeIds) cluster.StartNode(node_id);
+    SleepFor(30s);
+    EXPECT_EQ(cluster.InspectDatabase("us-0").data_region, "eu");
+  });
+}
+
 }  // namespace
 }  // namespace wakedb

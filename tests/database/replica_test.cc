@@ -196,6 +196,40 @@ TEST(Replica, StaysWarmAcrossFrequentFlushesWhileFollowingTheStore) {
   RunWithFrequentFlushes(options, ExpectWarmReplica);
 }
 
+// Reads scattered rows of a database with `padding_mib` of other data, until the replica answers.
+void ExpectForwardsPerColdRow(int padding_mib, int expected_count) {
+  RunWithCluster(kTwoRegions, [&](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_OK(cluster.ExecuteSql(
+        "us-0", {"INSERT INTO items SELECT value, randomblob(3000) FROM generate_series(1, 2000)",
+                 "CREATE TABLE padding(value)",
+                 fmt::format("INSERT INTO padding SELECT zeroblob(1 << 20) FROM "
+                             "generate_series(1, {})",
+                             padding_mib)}));
+    ASSERT_OK(
+        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kNone));
+    const auto count_forwards = [&](int id) {
+      for (int count = 0; count < 10; ++count, SleepFor(1s)) {
+        const std::string sql = fmt::format("SELECT id, value FROM items WHERE id = {}", id);
+        const QueryResult read = cluster.ExecuteSql("eu-0", {sql}, {10s}).value();
+        EXPECT_EQ(read.GetInteger(), id);
+        if (read.response.is_replica) return count;
+      }
+      return -1;
+    };
+    ASSERT_GT(count_forwards(1000), 0);
+    // The working set pack has the first 500 rows.
+    for (const int id : {750, 1250, 1550, 1850})
+      EXPECT_EQ(count_forwards(id), expected_count) << id;
+  });
+}
+
+TEST(Replica, FetchesAPageOfASmallDatabaseAtItsFirstMiss) { ExpectForwardsPerColdRow(1, 1); }
+
+TEST(Replica, FetchesAPageOfALargeDistantDatabaseAtItsSecondMiss) {
+  ExpectForwardsPerColdRow(128, 2);
+}
+
 TEST(Regions, TransactionThatReadsFirstReachesThePrimary) {
   RunWithCluster(kTwoRegions, [](TestCluster& cluster) {
     ASSERT_OK(cluster.CreateItemsDatabase("us-0"));

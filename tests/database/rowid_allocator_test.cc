@@ -33,7 +33,7 @@ TEST(RowidAllocator, EveryReservedRowidCommitsAndNoneIsUsedTwice) {
       for (int step = 0; step < 500; ++step) {
         auto& open = open_transactions[GenerateRandom() % open_transactions.size()];
         const Lsn head_lsn = sequences.size() - 1;
-        const Lsn lsn = head_lsn - std::min(head_lsn, GenerateRandom() % 3);
+        const Lsn lsn = head_lsn - std::min<uint64_t>(head_lsn, GenerateRandom() % 3);
         if (!open) open.emplace(allocator, lsn, sequences[lsn], /*reserves=*/true);
         const uint64_t action = GenerateRandom() % 8;
         if (action < 4) {

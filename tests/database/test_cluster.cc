@@ -126,6 +126,7 @@ Status TestCluster::InitializeNode(const std::string& node_id, Node& node) {
     if (options_.wrap_store) store = options_.wrap_store(node_id, store);
     StoreSchedulerOptions scheduler_options = options_.store_scheduler;
     scheduler_options.bucket_name = "bucket-" + region;
+    scheduler_options.is_remote = region != info.region && !options_.shares_bucket;
     node.stores.stores_by_region[region] = CreateScheduledStore(store, scheduler_options);
   }
   node.stores.default_store = node.stores.stores_by_region.at(options_.regions.front());

@@ -397,6 +397,26 @@ TEST(ConcurrentTransaction, RetryOnTheSameStreamTakesNoLock) {
   });
 }
 
+TEST(ConcurrentTransaction, FailedCommitHoldsItsSessionNoLongerThanATransaction) {
+  TestClusterOptions options;
+  options.database.max_bound_sessions = 1;
+  for (const std::string& next_sql : {std::string("ROLLBACK"), kInsertItem}) {
+    const auto test = [&](TestCluster& cluster) {
+      Client client(cluster, "us-0", "db");
+      ASSERT_OK(client.ExecuteSql({"BEGIN CONCURRENT", kReadFirst, kInsertItem}));
+      const QueryRequest update{.program = MakeProgram({"UPDATE items SET value = 1"}),
+                                .closes_session = true};
+      ASSERT_OK(Client(cluster, "us-0", "db").SendRequest(update));
+      ASSERT_EQ(GetErrorCode(client, "COMMIT"), "SQLITE_BUSY_SNAPSHOT");
+      SleepFor(options.database.idle_transaction_timeout + 1s);
+      EXPECT_OK(cluster.ExecuteSql("us-0", {"BEGIN IMMEDIATE", "ROLLBACK"}));
+      EXPECT_EQ(GetErrorCode(client, next_sql), "");
+      EXPECT_EQ(QueryInteger(cluster, kCountItems), next_sql == kInsertItem ? 3 : 2);
+    };
+    RunWithItems(test, options);
+  }
+}
+
 TEST(ConcurrentTransaction, EndWithoutAWriteNeverConflicts) {
   for (const char* setup : {"SELECT 1", "PRAGMA query_only = 1"}) {
     RunWithItems([&](TestCluster& cluster) {
@@ -420,6 +440,25 @@ TEST(ConcurrentTransaction, CommitThatFailsDoesNotSkipTheValidation) {
     ASSERT_OK(client.SendRequest({MakeProgram({"COMMIT; SELECT 1", "ROLLBACK TO a", "VACUUM"})}));
     EXPECT_EQ(GetErrorCode(client, kReadFirst), "SQLITE_BUSY_SNAPSHOT");
   });
+}
+
+TEST(ConcurrentTransaction, EndWithATokenThatSqliteRefusesLosesNoUpdate) {
+  for (const char* sql : {"\vCOMMIT", "ROLLBACK\vTRANSACTION", "END /*"}) {
+    for (const Step::Kind kind : {Step::Kind::kExecute, Step::Kind::kSequence}) {
+      SCOPED_TRACE(sql);
+      RunWithItems([&](TestCluster& cluster) {
+        Client client(cluster, "us-0", "db");
+        ASSERT_OK(client.ExecuteSql({"BEGIN CONCURRENT", kReadFirst}));
+        ASSERT_OK(cluster.ExecuteSql("us-0", {"UPDATE items SET value = 100"}));
+        Program program = MakeProgram({sql, "SELECT 2"});
+        program.steps.front().kind = kind;
+        if (client.SendRequest({program}).value().response.is_in_transaction) {
+          EXPECT_FALSE(client.ExecuteSql({"UPDATE items SET value = 1", "COMMIT"}));
+        }
+        EXPECT_EQ(QueryInteger(cluster, kReadFirst), 100);
+      });
+    }
+  }
 }
 
 TEST(ConcurrentTransaction, ChangedDescriptionIsNoConflict) {

@@ -120,6 +120,28 @@ TEST(PendingClaim, LaterReadIsProvedByAnotherGet) {
   });
 }
 
+TEST(PendingClaim, GetOfALaterReadOverlapsItsExecution) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    const std::string slow_query =
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 50000) "
+        "SELECT count(*) FROM n";
+    CreateSleepingDatabase(cluster);
+    EXPECT_EQ(CountItems(cluster), 0);
+    const Duration execution_time = MeasureLatency(cluster, {slow_query});
+    ASSERT_OK(SleepDatabase(cluster));
+    cluster.GetBucket("us").SetInterceptor(
+        [](const InterceptedRequest& request, RequestBehavior& behavior) {
+          if (request.key.contains("manifests/"))
+            behavior.first_byte_delay = IsWrite(request.operation) ? 3s : kGetLatency;
+        });
+    EXPECT_EQ(CountItems(cluster), 0);
+    const Duration latency = MeasureLatency(cluster, {slow_query});
+    EXPECT_GT(execution_time, 2ms);
+    EXPECT_GE(latency, kGetLatency);
+    EXPECT_LT(latency, kGetLatency + execution_time / 2);
+  });
+}
+
 TEST(CachedManifest, OutdatedEntryGivesNoResultAndNoError) {
   // Each statement fails or gives another result on the cached state.
   const std::vector<std::pair<std::string, int64_t>> cases = {

@@ -105,18 +105,48 @@ test("libSQL's functions", async (context) => {
     }
   });
 
-  await context.test("distances differ only by the order of additions", async () => {
+  await context.test("decimal text is rounded in the same way", async () => {
+    const generator = new Generator();
+    const drawDigits = (length) => Array.from({ length }, () => generator.drawInteger(10)).join("");
+    const drawExponent = (limit) => generator.drawInteger(2 * limit) - limit;
+    for (const drawElement of [
+      () => `-0.${drawDigits(1 + generator.drawInteger(18))}`,
+      () => `${drawDigits(1 + generator.drawInteger(25))}.${drawDigits(3)}e${drawExponent(340)}`,
+      // These are halfway between two results of vector_extract().
+      () => `${drawDigits(6)}5e${drawExponent(12)}`,
+      () => `${drawDigits(6)}5e${drawExponent(330)}`,
+    ]) {
+      const args = [generator.drawVector(30000, drawElement)];
+      for (const name of ["vector32", "vector64"]) {
+        for (const sql of [`SELECT hex(${name}(?))`, `SELECT vector_extract(${name}(?))`]) {
+          const [actual, expected] = (await evaluateBoth(sql, args)).map(([text]) =>
+            text.match(/[^,]{1,16}/g),
+          );
+          assert.ok(expected.length >= 15000);
+          assert.deepEqual(
+            expected.flatMap((text, index) =>
+              actual[index] === text ? [] : [[actual[index], text]],
+            ),
+            [],
+            `${sql} with ${drawElement}`,
+          );
+        }
+      }
+    }
+    for (const text of "1.7976931348623157e308 1.7976931348623158e308 2.5e-324 2.4e-324 -1e-99999999999 1e99999999999 +.5 5. -0e9".split(
+      " ",
+    ))
+      await compare("SELECT hex(vector64(?1)) || vector_extract(vector64(?1))", [`[${text}]`]);
+  });
+
+  await context.test("distances have the same bits", async () => {
     const generator = new Generator();
     for (const length of [0, 1, 3, 15, 16, 17, 31, 32, 100, 1536]) {
-      const args = [generator.drawVector(length), generator.drawVector(length)];
-      for (const name of CONVERSIONS) {
-        for (const metric of ["cos", "l2"]) {
-          const sql = `SELECT vector_distance_${metric}(${name}(?), ${name}(?))`;
-          const [actual, expected] = await evaluateBoth(sql, args);
-          const message = `${sql} of ${length}: ${actual}, expected ${expected}`;
-          if (expected === FAILURE || length <= 16 || `${name} ${metric}` === "vector8 cos")
-            assert.deepEqual(actual, expected, message);
-          else assert.ok(Math.abs(actual[0] - expected[0]) <= 1e-5 * (1 + expected[0]), message);
+      for (const drawElement of [undefined, () => generator.drawWideElement()]) {
+        const args = [1, 2].map(() => generator.drawVector(length, drawElement));
+        for (const name of CONVERSIONS) {
+          for (const metric of ["cos", "l2"])
+            await compare(`SELECT vector_distance_${metric}(${name}(?), ${name}(?))`, args);
         }
       }
     }
@@ -199,10 +229,10 @@ test("libSQL's functions", async (context) => {
     for (const [name, type] of Object.entries(COLUMN_TYPES)) {
       for (const metric of name === "vector1bit" ? ["cos"] : ["cos", "l2"]) {
         const table = `${name}_${metric}`;
-        const script = [`CREATE TABLE ${table} (v ${type}(12))`].concat(
+        const script = [`CREATE TABLE ${table} (v ${type}(40))`].concat(
           Array.from(
             { length: 100 },
-            () => `INSERT INTO ${table} VALUES (${name}('${generator.drawVector(12)}'))`,
+            () => `INSERT INTO ${table} VALUES (${name}('${generator.drawVector(40)}'))`,
           ),
           `INSERT INTO ${table} SELECT v FROM ${table} UNION ALL SELECT NULL`,
         );
@@ -212,7 +242,7 @@ test("libSQL's functions", async (context) => {
           `CREATE INDEX ${table}_index ON ${table} (libsql_vector_idx(v, 'metric=${metric}'))`,
         ]);
         for (const count of [0, 1, 7, 300]) {
-          const args = [generator.drawVector(12), count];
+          const args = [generator.drawVector(40), count];
           const expected = await evaluate(
             reference,
             `SELECT rowid FROM ${table} WHERE v IS NOT NULL
@@ -272,6 +302,55 @@ test("libSQL's functions", async (context) => {
     await transaction.commit();
     assert.deepEqual(await selectColumn(client, "SELECT id FROM member ORDER BY id"), ids.sort());
   });
+
+  for (const writerName of ["wakedb", "libsql"]) {
+    await context.test(
+      `distances that ${writerName} has stored are valid in the other`,
+      async () => {
+        const generator = new Generator();
+        const drawVectorSql = () => `vector32('${generator.drawVector(100)}')`;
+        const cosine = `vector_distance_cos(embedding, ${drawVectorSql()})`;
+        const euclidean = `vector_distance_l2(vector16(embedding), vector16(${drawVectorSql()}))`;
+        const insertion = "INSERT INTO item (embedding, distance) SELECT embedding";
+        const script = [
+          `CREATE TABLE item (embedding F32_BLOB(100), distance REAL CHECK (distance = ${cosine}),
+           stored_distance REAL AS (${euclidean}) STORED)`,
+          `CREATE INDEX by_cosine ON item (${cosine})`,
+          "CREATE INDEX by_stored_distance ON item (stored_distance)",
+          `CREATE INDEX partial ON item (distance) WHERE ${euclidean} - stored_distance = 0`,
+          ...Array.from(
+            { length: 50 },
+            () => `${insertion}, ${cosine} FROM (SELECT ${drawVectorSql()} AS embedding)`,
+          ),
+        ];
+        const path = join(directory, `${writerName}.db`);
+        const isExport = writerName === "wakedb";
+        if (isExport) {
+          await createDatabase(nodes[0], writerName);
+          await openClient(context, nodes[0], writerName).batch(script);
+          await exportAndCheckDatabase(nodes[0], writerName, path);
+        } else {
+          await openFile(context, path).batch(script);
+          await importDatabase(nodes[0], writerName, path);
+        }
+        const reader = isExport
+          ? openFile(context, path)
+          : openClient(context, nodes[0], writerName);
+        for (const source of [
+          `item INDEXED BY by_cosine WHERE ${cosine} IN (SELECT ${cosine} FROM item NOT INDEXED)`,
+          `item INDEXED BY partial WHERE ${euclidean} - stored_distance = 0`,
+          `item NOT INDEXED WHERE ${euclidean} = stored_distance AND ${cosine} = distance`,
+        ])
+          assert.equal(await selectValue(reader, `SELECT count(*) FROM ${source}`), 50);
+        await reader.batch([
+          "UPDATE item SET distance = distance",
+          `${insertion}, distance FROM item`,
+          "DELETE FROM item WHERE rowid % 2 = 0",
+        ]);
+        assert.deepEqual(await selectColumn(reader, "PRAGMA integrity_check"), ["ok"]);
+      },
+    );
+  }
 
   await context.test("libSQL never searches a stale graph of an export", async () => {
     const search = "SELECT id FROM vector_top_k('similar', '[1, 0]', 2)";

@@ -13,7 +13,8 @@ void RunCacheTarget() {
     const StorageOptions options{.cache_directory = std::make_shared<SimulatedCacheDirectory>()};
     const auto store = CreateMemoryStore();
     const DatabaseId database_id = GenerateUniqueId();
-    const LayerInfo layer{.id = {database_id, 1, 1, 1}, .size_bytes = 100 * kKiB};
+    const LayerInfo layer{.id = {GetInitialStorageId(database_id), 1, 1, 1},
+                          .size_bytes = 100 * kKiB};
     const auto snapshot = std::make_shared<const StoredSnapshot>(StoredSnapshot{.layers = {layer}});
     const uint64_t fingerprint = DescribeLayer(layer).fingerprint;
     const SharedBytes block = ShareBytes(std::string(5000, 'x'));

@@ -1,4 +1,5 @@
 #include "http/client.h"
+#include "runtime/real/real_runtime.h"
 #include "runtime/sync.h"
 #include "tests/http/echo_server.h"
 
@@ -21,7 +22,11 @@ struct FakeTls final : TlsContext {
       SleepUntil(deadline);
       return MakeError(ErrorCode::kTimeout, "the handshake timed out");
     }
-    SleepFor(kHandshakeDuration);
+    TimePoint end_time = GetTime() + kHandshakeDuration;
+    if (server_cpu_time > 0s)
+      end_time = idle_time = std::max(idle_time + server_cpu_time, end_time);
+    SleepUntil(std::min(end_time, deadline));
+    if (end_time > deadline) return MakeError(ErrorCode::kTimeout, "the handshake timed out");
     return socket;
   }
   Result<std::unique_ptr<Socket>> HandshakeAsServer(std::unique_ptr<Socket> socket,
@@ -29,8 +34,11 @@ struct FakeTls final : TlsContext {
     return socket;
   }
 
-  size_t handshake_count = 0;
+  std::atomic<size_t> handshake_count = 0;
   size_t stall_count = 0;
+  // The server spends this on one handshake at a time, also on those that have timed out.
+  Duration server_cpu_time{};
+  TimePoint idle_time;
 };
 
 class ConnectionPoolTest : public testing::Test {
@@ -113,6 +121,47 @@ TEST_F(ConnectionPoolTest, LightTrafficKeepsSpareConnectionsFromExpiring) {
   });
 }
 
+// Without the limit, the 10 spare connections for the burst are replaced every 4 s.
+TEST_F(ConnectionPoolTest, SparseRequestsEarnFewSpareConnections) {
+  options_.limits_spare_connects = true;
+  RunWithClient([&] {
+    for (int burst_index = 0; burst_index < 10; ++burst_index) {
+      SendRequests(8);
+      for (int index = 0; index < 8; ++index, SleepFor(2500ms)) SendRequests(1);
+    }
+    EXPECT_LE(tls_->handshake_count, 10 * 8 + 160 / 32);
+  });
+}
+
+TEST_F(ConnectionPoolTest, FrequentRequestsEarnTheReplacementOfClosedConnections) {
+  options_.limits_spare_connects = true;
+  RunWithClient([&] {
+    SendRequests(1);
+    for (int index = 0; index < 350; ++index) ASSERT_LT(SendRequests(1), kMaxWarmLatency) << index;
+  });
+}
+
+TEST(ConnectionReserveTest, WorkersShareIdleConnections) {
+  constexpr size_t kWorkerCount = 4;
+  RunOnRealRuntime({.worker_count = kWorkerCount}, [] {
+    ASSERT_OK_AND_ASSIGN(const auto server, StartHttpServer({{"127.0.0.1", 0}}, HandleEchoRequest));
+    const auto tls = std::make_shared<FakeTls>();
+    const HttpClientOptions options{.tls = tls,
+                                    .idle_timeout = 1h,
+                                    .keeps_spare_connections = true,
+                                    .limits_spare_connects = true};
+    auto client = CreateHttpClient({true, server->GetAddress()}, options).value();
+    for (size_t index = 0; index < 3 * kWorkerCount; ++index) {
+      EXPECT_OK(RunOnWorker(index % kWorkerCount, {}, [&] {
+        return client->SendRequest({index % 3 == 0 ? "GET" : "PUT", "/"}, kNoDeadline);
+      }));
+      // A slow machine can duplicate the first connect.
+      if (index == 0) tls->handshake_count = 0;
+    }
+    EXPECT_EQ(tls->handshake_count, 0);
+  });
+}
+
 TEST_F(ConnectionPoolTest, BulkRequestsOpenFewConnectionsAndAreOvertaken) {
   RunWithClient([&] {
     TaskGroup tasks;
@@ -121,6 +170,20 @@ TEST_F(ConnectionPoolTest, BulkRequestsOpenFewConnectionsAndAreOvertaken) {
     EXPECT_LT(SendRequests(1), kMaxWarmLatency);
     tasks.JoinAll();
     EXPECT_LT(tls_->handshake_count, 80);
+  });
+}
+
+TEST_F(ConnectionPoolTest, BulkRequestsLeaveNoSpareConnections) {
+  RunWithClient([&] {
+    TaskGroup tasks;
+    tasks.SpawnTask([&] { SendRequests(320, {.target = "/", .is_bulk = true}); });
+    SleepFor(150ms);
+    SendRequests(1);
+    tasks.JoinAll();
+    const size_t initial_count = tls_->handshake_count;
+    SleepFor(40s);
+    // Two spares for the urgent request, every 4 s.
+    EXPECT_LE(tls_->handshake_count - initial_count, 16);
   });
 }
 
@@ -157,6 +220,40 @@ TEST_F(ConnectionPoolTest, UnreachableOriginGetsFewConnectsAndRecoversAtOnce) {
     EXPECT_LE(tls_->handshake_count, 4);
     tls_->stall_count = 0;
     EXPECT_LT(SendRequests(1), kHandshakeDuration + kMaxWarmLatency);
+  });
+}
+
+TEST_F(ConnectionPoolTest, SaturatedOriginGetsFewHandshakes) {
+  options_.connect_timeout = 3s;
+  options_.limits_slow_connects = true;
+  RunWithClient([&] {
+    SendRequests(1);
+    tls_->server_cpu_time = 100ms;
+    // Each request times out, which closes its connection.
+    const HttpRequest request{.target = "/", .extends_deadline_by_wait = true};
+    TaskGroup tasks;
+    const TimePoint end_time = GetTime() + 30s;
+    for (int index = 0; index < 100; ++index) {
+      tasks.SpawnTask([&] {
+        while (GetTime() < end_time) std::ignore = client_->SendRequest(request, GetTime() + 20ms);
+      });
+    }
+    tasks.JoinAll();
+    // The origin completes 300 handshakes in that time.
+    EXPECT_LT(tls_->handshake_count, 400);
+    tls_->server_cpu_time = 0s;
+    SleepFor(9s);
+    EXPECT_LT(SendRequests(50), 2 * kMaxWarmLatency);
+  });
+}
+
+TEST_F(ConnectionPoolTest, OneStalledAddressLimitsNoConnect) {
+  options_.limits_slow_connects = true;
+  RunWithClient([&] {
+    tls_->stall_count = 1;
+    SendRequests(2);
+    SleepFor(2s);
+    EXPECT_LT(SendRequests(50), 2 * kMaxWarmLatency);
   });
 }
 

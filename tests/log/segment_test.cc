@@ -38,7 +38,7 @@ TEST(SegmentTest, EncodingsMatchGoldenBytes) {
 
 TEST(SegmentTest, RoundTripsArbitraryRecords) {
   EXPECT_TRUE(rc::check([](const std::vector<std::vector<std::string>>& payloads, uint32_t base_lsn,
-                           SlotNumber slot, uint64_t checksum) {
+                           uint64_t slot, uint64_t checksum) {
     std::vector<std::vector<RecordRef>> runs;
     for (const auto& run_payloads : payloads) {
       std::vector<RecordRef> run;

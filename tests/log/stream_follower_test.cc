@@ -85,7 +85,7 @@ TEST(StreamFollowerTest, LostSlotFailsOnlyItsDatabase) {
 TEST(StreamFollowerTest, F4IndexDropsOnlyAPrefixOfTheRecordsThatItHasHeld) {
   constexpr DatabaseId kDatabaseId = {1, 1};
   constexpr StreamId kStreamId = {2, 2};
-  constexpr SlotNumber kSlotCount = 8;
+  constexpr uint64_t kSlotCount = 8;
   EXPECT_TRUE(rc::check([&](const std::array<uint8_t, kSlotCount>& repeated_counts,
                             const std::vector<uint8_t>& steps) {
     // The record with LSN n + 1 is assigned to slot n.
@@ -94,7 +94,8 @@ TEST(StreamFollowerTest, F4IndexDropsOnlyAPrefixOfTheRecordsThatItHasHeld) {
     std::vector<SlotContent> slots;
     for (SlotNumber slot = 0; slot < kSlotCount; ++slot) {
       parts.erase(parts.begin(), parts.end() - repeated_counts[slot] % (parts.size() + 1));
-      parts.push_back(&runs.emplace_back(EncodeRuns({{MakeRecord(kDatabaseId, slot + 1)}})));
+      parts.push_back(
+          &runs.emplace_back(EncodeRuns({{MakeRecord(kDatabaseId, slot.GetValue() + 1)}})));
       slots.push_back(DecodeSlot(AssembleSegment({kStreamId, slot}, parts), kStreamId, slot));
     }
     SlotIndex index(kStreamId);

@@ -117,8 +117,8 @@ TEST(StreamWriterTest, A6ConfirmsAndRecoversARecordWhoseOwnSlotIsSealed) {
 
 TEST(StreamWriterTest, A6HedgedRecordIsConfirmedAndRecoveredFromAnyOfItsSlots) {
   // The last position makes a slot without new records a summary slot.
-  for (const SlotNumber first_slot : {SlotNumber{1}, kSlotGroupSize - 3}) {
-    for (SlotNumber offset = 0; offset < 3; ++offset) {
+  for (const SlotNumber first_slot : {SlotNumber{1}, SlotNumber{kSlotGroupSize - 3}}) {
+    for (uint64_t offset = 0; offset < 3; ++offset) {
       RunLogTest(
           [&](LogHarness& log) {
             LoggedDatabase& other = log.AddDatabase();
@@ -137,7 +137,7 @@ TEST(StreamWriterTest, A6HedgedRecordIsConfirmedAndRecoveredFromAnyOfItsSlots) {
             EXPECT_EQ(log.writer->GetNextUnattemptedSlot(), first_slot + 4);
             const auto stream = log.TakeOverStream();
             EXPECT_EQ(hedged.RecoverLsn(*stream), 1);
-            EXPECT_EQ(other.RecoverLsn(*stream), first_slot);
+            EXPECT_EQ(other.RecoverLsn(*stream), first_slot.GetValue());
           },
           {.window = 8});
     }
@@ -321,7 +321,7 @@ TEST(StreamWriterTest, ConfirmsRecordsWhileAnotherWorkerIsBlocked) {
   constexpr Lsn kMaxLsn = 1000;
   std::optional<LogHarness> log;
   std::atomic<bool> is_blocked = true;
-  std::atomic<Lsn> confirmed_lsn = 0;
+  std::atomic<Lsn> confirmed_lsn = Lsn();
   RunOnRealRuntime({.worker_count = 2}, [&] {
     GetRuntime().SpawnFiber(1, [&] { is_blocked.wait(true); });
     log.emplace(StreamOptions{.window = 4, .batch_interval = 0ms});

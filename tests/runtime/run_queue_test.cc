@@ -187,6 +187,15 @@ TEST_F(RunQueueTest, HeadroomFollowsTheRecentWorkOutsideTheIdleClass) {
   EXPECT_EQ(GetCpuHeadroom(), 1);
 }
 
+TEST_F(RunQueueTest, BacklogOfWakesLeavesNoHeadroomOnAnIdleWorker) {
+  // The last of these wait over 100 ms for the admission interval, although they have no work.
+  for (uint64_t tenant = 1; tenant <= 150; ++tenant) AddRequest(kWake, tenant);
+  RunFor(200ms);
+  EXPECT_EQ(GetCpuHeadroom(), 0);
+  queue_.PopEntry(now_ + 1s);
+  EXPECT_EQ(GetCpuHeadroom(), 1);
+}
+
 TEST_F(RunQueueTest, StartedCommitsDoNotRunAheadOfTheNodeClass) {
   AddReady(kNode, 1);
   AddReady(kCommit, 2);

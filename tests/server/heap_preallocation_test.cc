@@ -20,14 +20,17 @@ TEST(HeapPreallocationTest, SizeFollowsTheModeTheMemoryLimitAndTheThreadCount) {
   EXPECT_EQ(ComputePreallocatedBytes(config), 0);
   config.preallocation_mode = "on";
   EXPECT_EQ(ComputePreallocatedBytes(config), 4 * kGiB);
+  EXPECT_EQ(ComputePreallocatedConnectionCount(config), 1024);
   config.preallocation_mode = "auto";
   config.node.http.address.host = "0.0.0.0";
   config.thread_count = 1;
   EXPECT_EQ(ComputePreallocatedBytes(config), 2 * kGiB);
+  EXPECT_EQ(ComputePreallocatedConnectionCount(config), 256);
   config.preallocation_mode = "off";
   EXPECT_EQ(ComputePreallocatedBytes(config), 0);
   config.preallocation_mode = "on";
   config.node.database.memory_limit_bytes = 8 * kGiB - 1;
+  EXPECT_EQ(ComputePreallocatedConnectionCount(config), 0);
   EXPECT_EQ(ComputePreallocatedBytes(config), 0);
 }
 
@@ -38,9 +41,9 @@ TEST(HeapPreallocationTest, KeepsTheContentAndStopsIfMemoryIsScarce) {
   madvise(mapping, kMiB, MADV_NOHUGEPAGE);
   const std::span memory(static_cast<char*>(mapping), kMiB);
   memory[0] = 'x';
-  PrefaultMemory(memory, /*min_unused_bytes=*/SIZE_MAX);
+  EXPECT_FALSE(PrefaultMemory(memory, /*min_unused_bytes=*/SIZE_MAX));
   EXPECT_EQ(CountResidentBytes(memory), getpagesize());
-  PrefaultMemory(memory, /*min_unused_bytes=*/1);
+  EXPECT_TRUE(PrefaultMemory(memory, /*min_unused_bytes=*/1));
   EXPECT_EQ(CountResidentBytes(memory), kMiB);
   EXPECT_EQ(memory[0], 'x');
   munmap(mapping, kMiB);

@@ -12,15 +12,11 @@ namespace {
 
 // The order of operations that vector_distance.h specifies. `volatile` prevents fusing.
 float SumProducts(const std::vector<float>& left, const std::vector<float>& right) {
-  const size_t block_end = left.size() / 16 * 16;
-  std::vector<float> terms(16);
+  float sum = 0;
   for (size_t index = 0; index < left.size(); ++index) {
     const volatile float product = left[index] * right[index];
-    if (index >= block_end) terms.push_back(0);
-    terms[index < block_end ? index % 16 : terms.size() - 1] += product;
+    sum += product;
   }
-  float sum = 0;
-  for (const float term : terms) sum += term;
   return sum;
 }
 
@@ -38,8 +34,8 @@ TEST(VectorDistanceTest, EveryInstructionSetComputesTheSpecifiedBits) {
          {kFloat64Vector, kFloat8Vector, kFloat16Vector, kBfloat16Vector, kFloat32Vector}) {
       pair.type = type;
       for (const VectorMetric metric : {kCosineMetric, kEuclideanMetric}) {
-        const float expected = ComputeDistancePortably(pair, metric);
-        const float actual = ComputeDistance(pair, metric);
+        const float expected = ComputeDistancePortably(pair, metric, INFINITY);
+        const float actual = ComputeDistance(pair, metric, INFINITY);
         EXPECT_TRUE(actual == expected || (std::isnan(actual) && std::isnan(expected)))
             << type << " " << metric << " " << count;
       }
@@ -47,8 +43,54 @@ TEST(VectorDistanceTest, EveryInstructionSetComputesTheSpecifiedBits) {
     left.resize(count);
     right.resize(count);
     const double norm_product = SumProducts(left, left) * SumProducts(right, right);
-    EXPECT_EQ(ComputeDistance(pair, kCosineMetric),
+    EXPECT_EQ(ComputeDistance(pair, kCosineMetric, INFINITY),
               static_cast<float>(1 - SumProducts(left, right) / std::sqrt(norm_product)));
+  }
+}
+
+// Equal terms make the rounding errors of a sum accumulate, and the scales overflow or underflow
+// it.
+TEST(VectorDistanceTest, MaxDistanceExcludesOnlyGreaterDistances) {
+  std::mt19937 generator(1);
+  std::uniform_real_distribution<float> distribution(0.5, 1);
+  size_t excluded_count = 0;
+  for (int iteration = 0; iteration < 2000; ++iteration) {
+    const uint32_t count = 1 + generator() % (iteration % 50 == 0 ? kMaxDimensionCount : 500);
+    std::array<std::vector<float>, 2> vectors;
+    for (std::vector<float>& vector : vectors) {
+      const int exponent = iteration % 4 < 2 ? 0 : static_cast<int>(generator() % 150) - 80;
+      const auto draw_element = [&] { return std::ldexp(distribution(generator), exponent); };
+      vector.assign(count, draw_element());
+      if (iteration % 4 % 3 == 1) std::ranges::generate(vector, draw_element);
+    }
+    const VectorPair pair{kFloat32Vector, count,
+                          reinterpret_cast<const uint8_t*>(vectors[0].data()),
+                          reinterpret_cast<const uint8_t*>(vectors[1].data())};
+    for (const VectorMetric metric : {kCosineMetric, kEuclideanMetric}) {
+      const float distance = ComputeDistance(pair, metric, INFINITY);
+      if (std::isnan(distance)) {
+        EXPECT_TRUE(std::isnan(ComputeDistance(pair, metric, 0))) << iteration;
+        continue;
+      }
+      ASSERT_EQ(ComputeDistance(pair, metric, distance), distance) << iteration << " " << metric;
+      excluded_count += ComputeDistance(pair, metric, distance / 2) != distance;
+    }
+  }
+  EXPECT_GT(excluded_count, 1000u);
+}
+
+TEST(VectorDistanceTest, MaxDistanceKeepsADistanceWhoseEstimateOverflows) {
+  for (uint32_t count = 1000; count < 1020; ++count) {
+    const std::vector<float> zeros(count);
+    const double largest_element = std::sqrt(double{std::numeric_limits<float>::max()} / count);
+    for (int step = -20; step < 20; ++step) {
+      const std::vector vector(count, static_cast<float>(largest_element * (1 + step * 0x1p-21)));
+      const VectorPair pair{kFloat32Vector, count, reinterpret_cast<const uint8_t*>(zeros.data()),
+                            reinterpret_cast<const uint8_t*>(vector.data())};
+      const float distance = ComputeDistance(pair, kEuclideanMetric, INFINITY);
+      ASSERT_EQ(ComputeDistance(pair, kEuclideanMetric, distance), distance)
+          << count << " " << step;
+    }
   }
 }
 

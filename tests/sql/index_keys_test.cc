@@ -110,7 +110,7 @@ constexpr GoldenIndex kGoldenIndexes[] = {
     {0xe282ee9c, "(vector_distance_l2(vector8(VECTOR), vector8(vectorb16(VECTOR))))"},
 };
 
-// Replaces VECTOR in a definition. Its 20 elements use both the lanes and the remainder of a sum.
+// Replaces VECTOR in a definition. Its 20 elements use both a block and the remainder of a sum.
 constexpr char kVectorSql[] =
     "printf('[%d.1,-2.7,1e-5,4,5.5,6,7.3,8,9,0.01,11,12,13,14.9,15,16,17,18,19,%d]', i % 99, "
     "length(s))";

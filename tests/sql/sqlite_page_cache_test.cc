@@ -86,7 +86,8 @@ void CompareWithNewConnection(uint64_t seed, const std::string& file_settings) {
     // The last session never writes.
     sessions[GenerateRandom() % 2].RunProgram(generator.GenerateTransaction());
     const Lsn head_lsn = database.GetHeadLsn();
-    database.GetPages().PublishCommits(head_lsn - std::min(head_lsn, GenerateRandom() % 4));
+    database.GetPages().PublishCommits(head_lsn -
+                                       std::min<uint64_t>(head_lsn, GenerateRandom() % 4));
     ASSERT_OK(CompareResults(dump, TestSession(database).RunProgram(dump),
                              sessions[GenerateRandom() % std::size(sessions)].RunProgram(dump)))
         << "seed " << seed << ", program " << index;

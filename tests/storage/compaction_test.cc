@@ -15,7 +15,7 @@ TEST(CompactionTest, ShortWakesCostFewPutsAndKeepTheInheritedBase) {
   EXPECT_LT(model.compaction_put_count, 0.2 * kWakeCount);
   EXPECT_LE(model.max_layer_count, kRangeCount + 28);
   EXPECT_LT(model.GetWriteAmplification(), 6);
-  EXPECT_EQ(std::ranges::count(model.snapshot.layers, 0, &LayerInfo::lsn), kRangeCount);
+  EXPECT_EQ(std::ranges::count(model.snapshot.layers, Lsn(), &LayerInfo::lsn), kRangeCount);
 }
 
 TEST(CompactionTest, SmallDatabasesCostFewPuts) {

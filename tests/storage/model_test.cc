@@ -110,7 +110,7 @@ class ModelRun {
 
   static void PublishPrefix(PageStore& pages) {
     const Lsn head_lsn = pages.GetHeadSnapshot()->GetCommit().lsn;
-    pages.PublishCommits(head_lsn - std::min(head_lsn, GenerateBelow(3)));
+    pages.PublishCommits(head_lsn - std::min<uint64_t>(head_lsn, GenerateBelow(3)));
   }
 
   void InstallBase(const StoredSnapshot& base) {

@@ -18,8 +18,10 @@ class LinkLimitedStore final : public ForwardingStore {
 
   Result<StoredObject> GetObject(const std::string& key, std::optional<ByteRange> range,
                                  const StoreContext& context) override {
-    Result<StoredObject> object = ForwardingStore::GetObject(key, range, context);
-    if (TransferResponse(object ? object->bytes.size() : 0, context.deadline)) return object;
+    StoreContext backend_context = context;
+    if (options_.reports_body_start) backend_context.progress = nullptr;
+    Result<StoredObject> object = ForwardingStore::GetObject(key, range, backend_context);
+    if (TransferResponse(object ? object->bytes.size() : 0, context)) return object;
     ++timeout_count_;
     return MakeStoreError(ErrorCode::kTimeout, StoreOperation::kGet, key, "timed out");
   }
@@ -28,19 +30,24 @@ class LinkLimitedStore final : public ForwardingStore {
                                 const PutCondition& condition,
                                 const StoreContext& context) override {
     Result<std::string> etag = ForwardingStore::PutObject(key, bytes, condition, context);
-    if (TransferResponse(0, context.deadline)) return etag;
+    if (TransferResponse(0, context)) return etag;
     return MakeStoreError(ErrorCode::kOutcomeUnknown, StoreOperation::kPut, key, "timed out");
   }
 
  private:
-  // Returns false if `deadline` passes first.
-  bool TransferResponse(size_t body_bytes, TimePoint deadline) {
+  // Returns false if the deadline passes first.
+  bool TransferResponse(size_t body_bytes, const StoreContext& context) {
+    const TimePoint deadline = context.deadline;
     for (size_t remaining = kHeaderBytes + body_bytes; remaining > 0 && GetTime() < deadline;) {
       const size_t size = options_.is_fair ? std::min(remaining, kPacketBytes) : remaining;
+      const bool is_first_packet = remaining == kHeaderBytes + body_bytes;
       remaining -= size;
       idle_time_ =
           std::max(idle_time_, GetTime()) + ScaleDuration(1s, size / options_.bytes_per_second);
       SleepUntil(std::min(idle_time_, deadline));
+      if (is_first_packet && options_.reports_body_start && GetTime() < deadline &&
+          context.progress != nullptr && context.progress->accept_body)
+        context.progress->accept_body(body_bytes);
     }
     return GetTime() < deadline;
   }

@@ -11,6 +11,8 @@ struct LinkOptions {
   // Whether responses share the link packet by packet, like TCP flows through a short queue.
   // Otherwise each waits for all earlier ones, as in a long queue.
   bool is_fair = false;
+  // Whether RequestProgress::accept_body is called after the wait for the link, and not before it.
+  bool reports_body_start = false;
 };
 
 // Sends the responses to GETs and PUTs through a link of limited bandwidth. A FIFO link also

@@ -198,7 +198,8 @@ TEST(HedgingTest, NarrowAndLateRoundsSendMoreAttempts) {
 }
 
 TEST(HedgingTest, BusyWorkerDropsTheHedgesOfWideRoundsFirst) {
-  const auto measure_attempts = [](Duration busy_time, uint16_t request_count) {
+  const auto measure_attempts = [](Duration busy_time, uint16_t request_count,
+                                   bool has_backlog = false) {
     double attempt_count = 0;
     RunWithStores([&](MemoryStore& bucket, ObjectStore& store) {
       constexpr uint64_t kGetCount = 400;
@@ -209,7 +210,7 @@ TEST(HedgingTest, BusyWorkerDropsTheHedgesOfWideRoundsFirst) {
         // Until this fiber suspends, it has the headroom of `load`.
         WorkerLoad load;
         load.AddBusyTime(busy_time);
-        load.UpdateUtilization(TimePoint(100s));
+        load.UpdateUtilization(TimePoint(100s), has_backlog);
         ASSERT_OK(store.GetObject("key", ByteRange{offset, 1},
                                   {.deadline = GetTime() + 60s,
                                    .round_request_count = request_count,
@@ -220,11 +221,12 @@ TEST(HedgingTest, BusyWorkerDropsTheHedgesOfWideRoundsFirst) {
     return attempt_count;
   };
   const std::tuple<Duration, uint16_t, double> cases[] = {
-      {60s, 1, 9}, {60s, 100, 2}, {87s, 1, 4}, {87s, 100, 1.1}, {100s, 1, 1.1}};
+      {60s, 1, 9}, {60s, 100, 2}, {79s, 1, 4}, {79s, 100, 1.1}, {99s, 1, 1.1}};
   for (const auto& [busy_time, request_count, expected_count] : cases) {
     EXPECT_NEAR(measure_attempts(busy_time, request_count), expected_count, 0.1)
         << request_count << " requests at a utilization of " << busy_time / 1s << "%";
   }
+  EXPECT_LT(measure_attempts(0s, 1, /*has_backlog=*/true), 1.04);
 }
 
 TEST(HedgingTest, ImmediateHedgeIsRepeatedOnlyWhereItPays) {

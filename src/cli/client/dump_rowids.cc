@@ -1,5 +1,6 @@
 #include "cli/client/dump_rowids.h"
 
+#include "sql/qualified_name.h"
 #include "sql/tokenizer.h"
 
 namespace wakedb {
@@ -55,14 +56,9 @@ void DumpRowids::RecordStatement(std::string_view sql) {
   Token token = tokenizer.ReadFirstToken();
   if (token != "INSERT" && token != "REPLACE") return;
   while (!token.text.empty() && token != "INTO") token = tokenizer.ReadToken();
-  Token table = tokenizer.ReadToken();
-  token = tokenizer.ReadToken();
-  if (token == ".") {
-    table = tokenizer.ReadToken();
-    token = tokenizer.ReadToken();
-  }
+  const auto [schema, table, next] = ReadQualifiedName(tokenizer);
   int aliases = 0;
-  for (; token == "(" || token == ","; token = tokenizer.ReadToken())
+  for (token = next; token == "(" || token == ","; token = tokenizer.ReadToken())
     aliases |= GetAliasBit(tokenizer.ReadToken().GetUnquotedText());
   inserted_aliases_[GetLowerCaseName(table)].insert(aliases);
 }

@@ -8,6 +8,7 @@
 #include "database/collection/fork_point.h"
 #include "database/collection/layer_collection.h"
 #include "database/common/database_copy.h"
+#include "database/common/region_restriction.h"
 #include "database/jobs/expiration.h"
 #include "database/listing/database_index.h"
 #include "database/purge/import_markers.h"
@@ -96,7 +97,7 @@ Result<DatabaseStatus> DatabaseCreator::ImportDatabase(const std::string& name,
   ASSIGN_OR_RETURN(const auto record,
                    context_.catalog.BeginCreation(name, manifest, "", MakeStepContext()));
   absl::Cleanup discard_objects = [&] { DiscardCreation(record, manifest.home_region); };
-  const StorageLocation location{manifest.home_region, manifest.database_id};
+  const StorageLocation location{manifest.home_region, GetInitialStorageId(manifest.database_id)};
   const bool has_marker = context_.node.GetFormatLevel() >= FormatLevel::kV4;
   if (has_marker)
     RETURN_IF_ERROR(WriteImportMarker(context_.node.stores, name, location, MakeStepContext()));
@@ -134,6 +135,9 @@ Result<DatabaseStatus> DatabaseCreator::UndeleteDatabase(const UndeleteRequest& 
   ASSIGN_OR_RETURN(
       const Manifest deleted,
       FindRestorableManifest(context_.node, deleted_name, request.database_id, MakeStepContext()));
+  RETURN_IF_ERROR(WritePredecessor(
+      context_.node.stores, manifest.database_id,
+      {deleted.database_id, {deleted.home_region, deleted.GetStorageId()}}, MakeStepContext()));
   return CreateFork(name, std::move(manifest), {}, request.source, deleted,
                     context_.node.clock.GetCurrentTime());
 }
@@ -173,11 +177,13 @@ Result<DatabaseStatus> DatabaseCreator::RestoreBackup(const std::string& name,
                    context_.catalog.BeginCreation(name, manifest, "", MakeStepContext()));
   // B8: after a failure, the copier only releases the pin.
   const absl::Cleanup copy_layers = [&] {
-    context_.backups.GetRestoreCopier().RequestCopy(manifest.home_region, database_id);
+    context_.backups.GetRestoreCopier().RequestCopy(manifest.home_region,
+                                                    GetInitialStorageId(database_id));
   };
   absl::Cleanup discard_objects = [&] { DiscardCreation(record, manifest.home_region); };
   const StoredSnapshot pinned = backup.point.base;
-  RETURN_IF_ERROR(WriteRestoreRecord(home, database_id, backup.point.base, MakeStepContext()));
+  RETURN_IF_ERROR(WriteRestoreRecord(home, GetInitialStorageId(database_id), backup.point.base,
+                                     MakeStepContext()));
   RETURN_IF_ERROR(PinBackupSnapshot(*node.options.backup.store, backup.record, pinned, database_id,
                                     MakeStepContext()));
   ASSIGN_OR_RETURN(manifest.snapshot,
@@ -210,7 +216,8 @@ Result<DatabaseStatus> DatabaseCreator::CreateFork(const std::string& name, Mani
   const uint64_t version = point.base.lineage.version;
   ASSIGN_OR_RETURN(const auto record,
                    context_.catalog.BeginCreation(
-                       name, manifest, MakePinPath(source_id, version, manifest.database_id),
+                       name, manifest,
+                       MakePinPath(source_id, version, GetInitialStorageId(manifest.database_id)),
                        MakeStepContext()));
   absl::Cleanup discard_objects = [&] { DiscardCreation(record, manifest.home_region); };
   // G4: the pin counts only if the snapshot is still retained after the pin is stored.

@@ -2,8 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "cluster/heartbeat_reader.h"
 #include "database/collection/pins.h"
+#include "database/common/region_restriction.h"
+#include "storage/deleted_manifest.h"
 
 namespace wakedb {
 namespace {
@@ -28,6 +32,81 @@ Status ValidateRegion(const NodeContext& node, std::string_view field_name,
 template <typename T>
 void ApplySetting(const std::optional<T>& setting, T& value) {
   if (setting) value = *setting;
+}
+
+bool AllowsOnlyRegionsOf(const DatabasePolicy& policy, const DatabasePolicy& bound) {
+  const auto is_allowed = std::bind_front(&DatabasePolicy::AllowsRegion, &bound);
+  return bound.allowed_regions.empty() || (!policy.allowed_regions.empty() &&
+                                           std::ranges::all_of(policy.allowed_regions, is_allowed));
+}
+
+// The other database's name can be outside the prefix of the caller's token.
+std::string DescribeRelative(DatabaseId database_id) { return "with id " + database_id.ToString(); }
+
+// Until its purge, a deleted database keeps its backup, and can be undeleted with its own list.
+Status CheckDeletedRelative(ObjectStore& store, StorageId storage_id, std::string_view relation,
+                            const std::string& name, const DatabasePolicy& policy) {
+  const StoreContext request = MakeStepContext();
+  ASSIGN_OR_RETURN(const DatabaseState state, ReadDatabaseState(store, storage_id, request));
+  if (state.phase != DatabasePhase::kDeleted) return {};
+  std::optional<Manifest> deleted = state.stored.manifest;
+  // D1: the tombstone stays restorable until its copy is stored.
+  if (!deleted->is_restorable || deleted->GetStorageId() != storage_id) {
+    const std::string path = MakeDeletedManifestPath(state.record.name, storage_id);
+    ASSIGN_OR_RETURN(deleted, ReadDeletedManifest(store, path, request));
+  }
+  if (!deleted || AllowsOnlyRegionsOf(deleted->policy, policy)) return {};
+  ASSIGN_OR_RETURN(const bool is_purged, IsDatabasePurged(store, storage_id, request));
+  if (is_purged) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "the deleted {} {} has pages of database {}, and allows a region outside its "
+                   "allowed_regions ({}): purge it first",
+                   relation, DescribeRelative(deleted->database_id), name,
+                   fmt::join(policy.allowed_regions, ", "));
+}
+
+Status CheckPredecessors(const RegionalStores& stores, const std::string& name,
+                         const Manifest& manifest) {
+  std::set<DatabaseId> visited_ids;
+  for (DatabaseId id = manifest.database_id; visited_ids.insert(id).second;) {
+    const Result<Predecessor> predecessor = ReadPredecessor(stores, id, MakeStepContext());
+    if (predecessor.HasError(ErrorCode::kNotFound)) break;
+    RETURN_IF_ERROR(predecessor);
+    const auto& [region, storage_id] = predecessor->location;
+    RETURN_IF_ERROR(CheckDeletedRelative(stores.GetStore(region), storage_id, "predecessor", name,
+                                         manifest.policy));
+    id = predecessor->database_id;
+  }
+  return {};
+}
+
+// A live fork bounds its own forks. Those of a deleted one are checked here.
+Status CheckForks(const AdministrationContext& context, const std::string& name,
+                  const Manifest& manifest) {
+  ObjectStore& home = context.node.stores.GetStore(manifest.home_region);
+  std::vector<StorageId> parent_ids = {manifest.GetStorageId()};
+  std::set<StorageId> visited_ids;
+  const auto check_fork = [&](const std::string& /*pin_path*/, StorageId fork_id) -> Status {
+    if (!visited_ids.insert(fork_id).second) return {};
+    ASSIGN_OR_RETURN(const DatabaseState state,
+                     ReadDatabaseState(home, fork_id, MakeStepContext()));
+    if (state.record.name.empty()) return {};
+    // It may have left this bucket.
+    const auto fork = context.FindManifest(state.record.name);
+    if (!fork.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(fork);
+    if (fork && GetInitialStorageId(fork->manifest.database_id) == fork_id) {
+      return CheckForkRegions(DescribeRelative(fork->manifest.database_id), fork->manifest.policy,
+                              name, manifest.policy);
+    }
+    parent_ids.push_back(fork_id);
+    return CheckDeletedRelative(home, fork_id, "fork", name, manifest.policy);
+  };
+  while (!parent_ids.empty()) {
+    const StorageId parent_id = parent_ids.back();
+    parent_ids.pop_back();
+    RETURN_IF_ERROR(VisitPins(home, parent_id, MakeStepContext(), check_fork));
+  }
+  return {};
 }
 
 }  // namespace
@@ -117,42 +196,24 @@ Status CheckAllowedRegions(const NodeContext& node, const std::string& name,
 
 Status CheckForkRegions(const std::string& fork_name, const DatabasePolicy& fork,
                         const std::string& source_name, const DatabasePolicy& source) {
-  const auto is_allowed = std::bind_front(&DatabasePolicy::AllowsRegion, &source);
-  if (source.allowed_regions.empty() ||
-      (!fork.allowed_regions.empty() && std::ranges::all_of(fork.allowed_regions, is_allowed))) {
-    return {};
-  }
+  if (AllowsOnlyRegionsOf(fork, source)) return {};
   return MakeError(ErrorCode::kInvalidArgument,
                    "the allowed_regions of fork {} must be among those of its source {} ({})",
                    fork_name, source_name, fmt::join(source.allowed_regions, ", "));
 }
 
 Status CheckRelatedDatabases(const AdministrationContext& context, const std::string& name,
-                             const Manifest& manifest) {
-  // The other database's name can be outside the prefix of the caller's token.
-  const auto describe_relative = [](DatabaseId id) { return "with id " + id.ToString(); };
+                             const DatabasePolicy& previous, const Manifest& manifest) {
   if (const std::optional<ForkOrigin>& origin = manifest.origin) {
     const auto source = context.FindManifest(origin->name);
     if (!source.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(source);
     if (source && source->manifest.database_id == origin->database_id)
-      RETURN_IF_ERROR(CheckForkRegions(
-          name, manifest.policy, describe_relative(origin->database_id), source->manifest.policy));
+      RETURN_IF_ERROR(CheckForkRegions(name, manifest.policy, DescribeRelative(origin->database_id),
+                                       source->manifest.policy));
   }
-  if (manifest.policy.allowed_regions.empty()) return {};
-  ObjectStore& home = context.node.stores.GetStore(manifest.home_region);
-  const auto check_fork = [&](const std::string& /*pin_path*/, DatabaseId fork_id) -> Status {
-    ASSIGN_OR_RETURN(const DatabaseState state,
-                     ReadDatabaseState(home, fork_id, MakeStepContext()));
-    if (state.record.name.empty()) return {};
-    // It may have left this bucket.
-    const auto fork = context.FindManifest(state.record.name);
-    if (fork.HasError(ErrorCode::kNotFound)) return {};
-    RETURN_IF_ERROR(fork);
-    if (fork->manifest.database_id != fork_id) return {};
-    return CheckForkRegions(describe_relative(fork_id), fork->manifest.policy, name,
-                            manifest.policy);
-  };
-  return VisitPins(home, manifest.GetStorageId(), MakeStepContext(), check_fork);
+  if (AllowsOnlyRegionsOf(previous, manifest.policy)) return {};
+  RETURN_IF_ERROR(CheckPredecessors(context.node.stores, name, manifest));
+  return CheckForks(context, name, manifest);
 }
 
 }  // namespace wakedb

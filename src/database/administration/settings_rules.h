@@ -22,8 +22,10 @@ Status CheckAllowedRegions(const NodeContext& node, const std::string& name,
 // A fork must allow no region that its source excludes.
 Status CheckForkRegions(const std::string& fork_name, const DatabasePolicy& fork,
                         const std::string& source_name, const DatabasePolicy& source);
-// The same for the live source of `manifest`, and for the live forks that share its layers.
+// The same for the live source of `manifest`. If `manifest` excludes a region that `previous`
+// allows, also for the forks that share its layers and the databases from which it was undeleted,
+// until they are purged.
 Status CheckRelatedDatabases(const AdministrationContext& context, const std::string& name,
-                             const Manifest& manifest);
+                             const DatabasePolicy& previous, const Manifest& manifest);
 
 }  // namespace wakedb

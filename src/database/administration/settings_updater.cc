@@ -75,7 +75,7 @@ Status SettingsUpdater::PrepareChange(const std::string& name, const Manifest& p
   if (changes_region || changes_allowed_regions)
     RETURN_IF_ERROR(CheckAllowedRegions(node, name, next));
   if (changes_allowed_regions) {
-    RETURN_IF_ERROR(CheckRelatedDatabases(context_, name, next));
+    RETURN_IF_ERROR(CheckRelatedDatabases(context_, name, previous.policy, next));
     RETURN_IF_ERROR(MarkRestrictedDatabase(node.stores, next.database_id, request));
   }
   if (ObjectStore& home = node.stores.GetStore(next.home_region);

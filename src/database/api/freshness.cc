@@ -15,7 +15,7 @@ constexpr size_t kLsnLength = 16;
 Result<CommitToken> CommitToken::ParseText(std::string_view text) {
   if (text.size() == kIdLength + 1 + kLsnLength && text[kIdLength] == '-') {
     const std::optional<DatabaseId> database_id = DatabaseId::ParseHex(text.substr(0, kIdLength));
-    Lsn lsn = 0;
+    uint64_t lsn = 0;
     const char* const end = std::from_chars(text.end() - kLsnLength, text.end(), lsn, 16).ptr;
     if (database_id && end == text.end()) return CommitToken{*database_id, lsn};
   }

@@ -72,7 +72,7 @@ Status CollectActiveBackup(const CollectionContext& context, BackupUpdater& upda
   const StoredSnapshot oldest = initial.TranslateSnapshot(std::move(cursor.snapshot));
   const auto is_shared = [&](const LayerId& id) { return id.database_id != storage_id; };
   const bool shares_layers = std::ranges::any_of(oldest.layers, is_shared, &LayerInfo::id);
-  if (shares_layers && initial.manifest.GetStorageId() != initial.database_id)
+  if (shares_layers && initial.manifest.GetStorageId() != GetInitialStorageId(initial.database_id))
     RETURN_IF_ERROR(CopySharedLayers(context, updater, stored, oldest));
   const bool may_release_pin = initial.may_hold_pin && !shares_layers;
   if (oldest.lineage.version == min_version && !may_release_pin &&

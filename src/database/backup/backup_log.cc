@@ -30,7 +30,7 @@ std::string MakeLogPrefix(StreamId log_id) {
 }
 
 std::optional<SlotNumber> ParseSlot(std::string_view path) {
-  return ParseDecimal<SlotNumber>(path.substr(path.rfind('/') + 1));
+  return ParseDecimal<uint64_t>(path.substr(path.rfind('/') + 1));
 }
 
 // Its `chunk_bytes` may be a prefix. A segment that has been collected is kEmpty.

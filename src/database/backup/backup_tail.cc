@@ -62,7 +62,7 @@ void BackupTail::ApplyRecord(const BackupRecord& record, StreamId log_id,
   is_abandoned_ = !record.IsActive() || !live_epoch;
   decided_epoch_ = is_abandoned_    ? live_epoch.value_or(UINT64_MAX)
                    : has_log_entry_ ? entry->epoch
-                                    : 0;
+                                    : Epoch();
   ApplySnapshot(record);
 }
 

@@ -191,7 +191,8 @@ Result<std::optional<std::vector<LayerInfo>>> BackupUpdater::PinSourceBackup(
     const bool is_live = state.phase == DatabasePhase::kLive;
     ASSIGN_OR_RETURN(BackupUpdate source,
                      UpdateSettings({is_live ? state.record.name : record.name,
-                                     is_live ? state.stored.manifest.database_id : *source_id}));
+                                     is_live ? state.stored.manifest.database_id
+                                             : GetUnrelocatedDatabaseId(*source_id)}));
     if (fork_depth < kMaxForkDepth) {
       ASSIGN_OR_RETURN(const bool is_copied, CopySnapshot(source, size, fork_depth + 1));
       if (!is_copied) return Layers();

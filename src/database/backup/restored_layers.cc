@@ -6,6 +6,7 @@
 #include <map>
 
 #include "database/backup/backup_record.h"
+#include "database/collection/layer_collection.h"
 #include "database/collection/object_scan.h"
 #include "database/collection/pins.h"
 #include "database/common/hint_cache.h"
@@ -21,6 +22,8 @@ constexpr std::string_view kRestorePrefix = "restores/";
 constexpr size_t kMaxRequestedCount = 256;
 // For this long after a layer was missing, its reads start in `backup_store`.
 constexpr Duration kRedirectDuration = 5s;
+// For the requests of a restore before and after it builds its snapshot.
+constexpr Duration kRegistrationTimeout = 1min;
 
 struct RestoreRecord {
   static constexpr ObjectFormat kFormat = {"WKBS", 1};
@@ -40,6 +43,18 @@ Result<RestoreRecord> ReadRestoreRecord(ObjectStore& home, StorageId storage_id,
   const std::string key = MakePartitionedKey(MakeRestorePath(storage_id));
   ASSIGN_OR_RETURN(const StoredObject object, home.GetObject(key, std::nullopt, context));
   return DecodeObject<RestoreRecord>(object.bytes, key);
+}
+
+// G5, long before `creation_timeout`, because its pin keeps a purge of the source pending.
+Status CancelUnfinishedRestore(const CollectionContext& context, StorageId storage_id) {
+  ASSIGN_OR_RETURN(const auto state, ReadDatabaseState(context.store, storage_id, context.request));
+  const DatabaseRecord& record = state.record;
+  // Another revision replaces a lost manifest, which may have been live.
+  if (state.phase != DatabasePhase::kCreating ||
+      state.stored.manifest.revision != record.tombstone_revision)
+    return {};
+  RETURN_IF_ERROR(SwapManifest(context.store, record.name, state.stored, context.request));
+  return PurgeDeletedDatabase(context, record);
 }
 
 class FallbackStore final : public ObjectStore {
@@ -123,14 +138,14 @@ class FallbackStore final : public ObjectStore {
 
 }  // namespace
 
-Status WriteRestoreRecord(ObjectStore& home, DatabaseId database_id, StoredSnapshot& snapshot,
+Status WriteRestoreRecord(ObjectStore& home, StorageId storage_id, StoredSnapshot& snapshot,
                           const StoreContext& context) {
   RestoreRecord record;
   for (LayerInfo& layer : snapshot.layers) {
     record.layers.emplace_back(layer.id, layer.size_bytes);
-    layer.id = MakeInheritedCopyId(layer.id, database_id);
+    layer.id = MakeInheritedCopyId(layer.id, storage_id);
   }
-  return PutImmutableObject(home, MakeRestorePath(database_id), EncodeObject(record), context);
+  return PutImmutableObject(home, MakeRestorePath(storage_id), EncodeObject(record), context);
 }
 
 Result<bool> HasRestoreRecord(ObjectStore& home, StorageId storage_id,
@@ -154,10 +169,13 @@ RegionalStores AddRestoreFallback(RegionalStores stores,
 }
 
 void RestoreCopier::StartScan() {
-  const auto visit_record = [this](const CollectionContext&, const std::string& component,
-                                   std::span<const ObjectInfo>) -> Status {
-    ASSIGN_OR_RETURN(const DatabaseId database_id, ParsePathId(component));
-    RequestCopy(node_.GetLocalNode().region, database_id);
+  const auto visit_record = [this](const CollectionContext& context, const std::string& component,
+                                   std::span<const ObjectInfo> records) -> Status {
+    ASSIGN_OR_RETURN(const StorageId storage_id, ParsePathId(component));
+    if (context.HasElapsed(records.front().modified_time,
+                           node_.options.sql.write_statement_timeout + kRegistrationTimeout))
+      RETURN_IF_ERROR(CancelUnfinishedRestore(context, storage_id));
+    RequestCopy(node_.GetLocalNode().region, storage_id);
     return {};
   };
   const ObjectScan scan{kRestorePrefix, 1, node_.options.collection.stream_pass_interval,
@@ -165,50 +183,49 @@ void RestoreCopier::StartScan() {
   SpawnFiberOnAnyWorker([this, scan] { RunObjectScan(node_, scan); }, {WorkClass::kBackground});
 }
 
-void RestoreCopier::RequestCopy(const std::string& home_region, DatabaseId database_id) {
+void RestoreCopier::RequestCopy(const std::string& home_region, StorageId storage_id) {
   if (const std::lock_guard lock(mutex_);
-      requested_ids_.size() >= kMaxRequestedCount || !requested_ids_.insert(database_id).second)
+      requested_ids_.size() >= kMaxRequestedCount || !requested_ids_.insert(storage_id).second)
     return;
   SpawnFiberOnAnyWorker(
-      [this, &home = stores_.GetStore(home_region), database_id] {
+      [this, &home = stores_.GetStore(home_region), storage_id] {
         running_permits_.AcquirePermit();
-        if (const Status copied = CopyLayers(home, database_id); !copied) {
-          spdlog::warn("restore_copy_deferred id={} error={:?}", database_id.ToString(),
+        if (const Status copied = CopyLayers(home, storage_id); !copied) {
+          spdlog::warn("restore_copy_deferred id={} error={:?}", storage_id.ToString(),
                        copied.error().message);
         }
         running_permits_.ReleasePermit();
         const std::lock_guard lock(mutex_);
-        requested_ids_.erase(database_id);
+        requested_ids_.erase(storage_id);
       },
       {WorkClass::kBackground});
 }
 
-Status RestoreCopier::CopyLayers(ObjectStore& home, DatabaseId database_id) {
+Status RestoreCopier::CopyLayers(ObjectStore& home, StorageId storage_id) {
   ObjectStore& backup = *node_.options.backup.store;
-  const Result<RestoreRecord> record = ReadRestoreRecord(home, database_id, MakeBackupContext());
+  const Result<RestoreRecord> record = ReadRestoreRecord(home, storage_id, MakeBackupContext());
   if (record.HasError(ErrorCode::kNotFound)) return {};
   RETURN_IF_ERROR(record);
-  ASSIGN_OR_RETURN(const auto state, ReadDatabaseState(home, database_id, MakeBackupContext()));
-  // Its pin may not be stored yet. Garbage collection cancels a creation that never ends (G5).
+  ASSIGN_OR_RETURN(const auto state, ReadDatabaseState(home, storage_id, MakeBackupContext()));
+  // Its pin may not be stored yet. The scan cancels a creation that never ends.
   if (state.phase == DatabasePhase::kCreating) return {};
   std::vector<LayerTransfer> transfers;
   for (const auto& [backup_id, size_bytes] : record->layers)
-    transfers.push_back({backup_id, MakeInheritedCopyId(backup_id, database_id), size_bytes});
+    transfers.push_back({backup_id, MakeInheritedCopyId(backup_id, storage_id), size_bytes});
   // The forks of a purged database still need the layers that they pin, and no pin follows (D2).
   std::optional<std::set<LayerId>> pinned;
   const auto copy_layer = [&](const LayerTransfer& transfer) -> Status {
     // The last pass of a purge removes the copies that are running when it starts (P5).
-    ASSIGN_OR_RETURN(const bool is_purged,
-                     IsDatabasePurged(home, database_id, MakeBackupContext()));
+    ASSIGN_OR_RETURN(const bool is_purged, IsDatabasePurged(home, storage_id, MakeBackupContext()));
     if (is_purged && !pinned) {
-      ASSIGN_OR_RETURN(pinned, ListPinnedLayers(home, database_id, MakeBackupContext()));
+      ASSIGN_OR_RETURN(pinned, ListPinnedLayers(home, storage_id, MakeBackupContext()));
     }
     if (pinned && !pinned->contains(transfer.target_id)) return {};
     return TransferLayer(backup, home, transfer, buffers_);
   };
   RETURN_IF_ERROR(RunLayerTransfers(std::move(transfers), copy_layer));
-  RETURN_IF_ERROR(MarkDatabaseRetired(backup, database_id, MakeBackupContext()));
-  return home.DeleteObject(MakePartitionedKey(MakeRestorePath(database_id)), MakeBackupContext());
+  RETURN_IF_ERROR(MarkDatabaseRetired(backup, storage_id, MakeBackupContext()));
+  return home.DeleteObject(MakePartitionedKey(MakeRestorePath(storage_id)), MakeBackupContext());
 }
 
 }  // namespace wakedb

@@ -14,7 +14,7 @@ namespace wakedb {
 
 // Stores the record in `home` for the layers of `snapshot`, which has the names in `backup_store`,
 // and gives `snapshot` the names in `home`.
-Status WriteRestoreRecord(ObjectStore& home, DatabaseId database_id, StoredSnapshot& snapshot,
+Status WriteRestoreRecord(ObjectStore& home, StorageId storage_id, StoredSnapshot& snapshot,
                           const StoreContext& context);
 Result<bool> HasRestoreRecord(ObjectStore& home, StorageId storage_id, const StoreContext& context);
 
@@ -30,20 +30,21 @@ class RestoreCopier {
   RestoreCopier(const NodeContext& node, const RegionalStores& stores)
       : node_(node), stores_(stores) {}
 
-  // Starts the scan of the local bucket, which repeats each request that is dropped or fails.
+  // Starts the scan of the local bucket, which repeats each request that is dropped or fails, and
+  // cancels each restore that has exceeded its timeout.
   void StartScan();
   // Never suspends.
-  void RequestCopy(const std::string& home_region, DatabaseId database_id);
+  void RequestCopy(const std::string& home_region, StorageId storage_id);
 
  private:
-  Status CopyLayers(ObjectStore& home, DatabaseId database_id);
+  Status CopyLayers(ObjectStore& home, StorageId storage_id);
 
   const NodeContext& node_;
   const RegionalStores& stores_;
   MemoryPool buffers_{{.max_count = 4}};
   Semaphore running_permits_{4};
   std::mutex mutex_;
-  std::set<DatabaseId> requested_ids_ ABSL_GUARDED_BY(mutex_);
+  std::set<StorageId> requested_ids_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace wakedb

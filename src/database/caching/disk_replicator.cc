@@ -31,7 +31,8 @@ constexpr size_t kMaxQueuedCopyCount = 64;
 bool NeedsSourceFile(DiskCache& disk, const CacheOffer& offer, const Manifest& manifest) {
   uint64_t own_bytes = 0;
   for (const LayerInfo& layer : manifest.snapshot.layers) {
-    const std::optional<CacheSummary> source = disk.FindSummary(layer.id.database_id);
+    const std::optional<CacheSummary> source =
+        disk.FindSummary(GetUnrelocatedDatabaseId(layer.id.database_id));
     if (!source || !source->is_local) own_bytes += layer.size_bytes;
   }
   return own_bytes / 2 > offer.used_bytes;
@@ -69,7 +70,7 @@ size_t DiskReplicator::SendOffers() {
   for (const CacheSummary& summary : summaries) {
     if (summary.is_pinned) pinned_summaries[summary.database_id] = &summary;
   }
-  std::set<std::pair<std::string, DatabaseId>> offered_sources;
+  std::set<std::pair<std::string, StorageId>> offered_sources;
   for (TimeSlicer slicer; const CacheSummary& summary : summaries) {
     slicer.YieldIfDue();
     const std::vector<CachePeer> peers = peers_.RankNodes(summary.name);
@@ -79,7 +80,7 @@ size_t DiskReplicator::SendOffers() {
       receiver = peers[index].node;
       list.push_back(MakeOffer(summary, index == 0 ? 1 : kSecondCopyHitFraction, now));
       for (const StorageId id : summary.storage_ids) {
-        const auto source = pinned_summaries.find(id);
+        const auto source = pinned_summaries.find(GetUnrelocatedDatabaseId(id));
         if (summary.is_pinned && source != pinned_summaries.end() &&
             offered_sources.emplace(receiver->id, id).second) {
           list.push_back(MakeOffer(*source->second, kSecondCopyHitFraction, now));

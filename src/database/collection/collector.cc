@@ -64,7 +64,7 @@ Status CheckManifestWasNotLost(const CollectorServices& services, const Collecti
   ASSIGN_OR_RETURN(const DatabaseId database_id,
                    FindDatabaseId(context.store, storage_id, context.request));
   // The entry points to a relocation's target only after the commit (M4).
-  if (!is_lost && database_id == storage_id) return {};
+  if (!is_lost && GetInitialStorageId(database_id) == storage_id) return {};
   return MakeError(ErrorCode::kCorrupt,
                    "a tombstone has replaced the lost manifest {} of database id {}",
                    MakeManifestKey(name), database_id.ToString());
@@ -94,9 +94,8 @@ Status CancelCreation(const CollectorServices& services, const CollectionContext
 
 Status VisitDatabase(const CollectorServices& services, const CollectionContext& context,
                      const std::string& component, Objects records) {
-  ASSIGN_OR_RETURN(const DatabaseId database_id, ParsePathId(component));
-  ASSIGN_OR_RETURN(const auto state,
-                   ReadDatabaseState(context.store, database_id, context.request));
+  ASSIGN_OR_RETURN(const StorageId storage_id, ParsePathId(component));
+  ASSIGN_OR_RETURN(const auto state, ReadDatabaseState(context.store, storage_id, context.request));
   if (state.phase == DatabasePhase::kDeleted) {
     RETURN_IF_ERROR(CheckManifestWasNotLost(services, context, state));
     return CollectDeletedDatabase(context, state, [&] {

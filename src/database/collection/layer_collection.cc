@@ -69,7 +69,7 @@ Status DeleteUnpinnedObjects(const CollectionContext& context, const DatabaseRec
 Result<bool> HasReturnedWithinGracePeriod(const CollectionContext& context,
                                           const DatabaseState& state) {
   const Manifest& manifest = state.stored.manifest;
-  if (manifest.GetStorageId() == manifest.database_id) return false;
+  if (manifest.GetStorageId() == GetInitialStorageId(manifest.database_id)) return false;
   ASSIGN_OR_RETURN(const auto record,
                    ReadRelocationRecord(context.store, manifest.database_id, context.request));
   if (!record) return false;
@@ -125,7 +125,7 @@ Result<bool> PurgeLayers(const CollectionContext& context, const DatabaseRecord&
   ASSIGN_OR_RETURN(const auto candidates,
                    ListStoredLayers(context.store, record.database_id, context.request));
   bool may_be_pinned = !discard_fork;
-  const auto visit_pin = [&](const std::string& pin_path, DatabaseId fork_id) {
+  const auto visit_pin = [&](const std::string& pin_path, StorageId fork_id) {
     may_be_pinned = true;
     return discard_fork(pin_path, fork_id);
   };
@@ -271,7 +271,7 @@ Status PurgeDeletedDatabase(const CollectionContext& context, const DatabaseReco
 }
 
 Status DiscardUnfinishedFork(const CollectionContext& context, const RegionalStores& stores,
-                             const std::string& pin_path, DatabaseId fork_id,
+                             const std::string& pin_path, StorageId fork_id,
                              const std::function<Status()>& prepare_deletion) {
   ObjectStore& store = context.store;
   const auto discard_fork = [&]() -> Status {
@@ -280,7 +280,7 @@ Status DiscardUnfinishedFork(const CollectionContext& context, const RegionalSto
     const DatabaseRecord& record = state.record;
     // A fork that was live is in the name's manifest, or has left one of these objects (D1, M5).
     if (state.phase == DatabasePhase::kUnknown || state.phase == DatabasePhase::kLive ||
-        state.stored.manifest.database_id == fork_id)
+        GetInitialStorageId(state.stored.manifest.database_id) == fork_id)
       return {};
     // The lost manifest may have been the fork's. The entry is read before those objects, because
     // it leaves a fork's bucket only after they are stored.
@@ -296,7 +296,9 @@ Status DiscardUnfinishedFork(const CollectionContext& context, const RegionalSto
       ASSIGN_OR_RETURN(const bool is_stored, HasObject(store, path, context.request));
       if (is_stored) return {};
     }
-    ASSIGN_OR_RETURN(const auto relocation, ReadRelocationRecord(store, fork_id, context.request));
+    ASSIGN_OR_RETURN(
+        const auto relocation,
+        ReadRelocationRecord(store, GetUnrelocatedDatabaseId(fork_id), context.request));
     if (relocation) return {};
     // After those checks: a deleted fork has this phase too if the name's tombstone was lost and
     // replaced with a lower revision.

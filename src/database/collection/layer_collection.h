@@ -43,7 +43,7 @@ Status PurgeDeletedDatabase(const CollectionContext& context, const DatabaseReco
 // D4, for a pin on a deleted database: cancels the fork if it is unfinished (G5). If it was never
 // live, calls `prepare_deletion` and deletes its objects, so that its pin keeps no layer.
 Status DiscardUnfinishedFork(const CollectionContext& context, const RegionalStores& stores,
-                             const std::string& pin_path, DatabaseId fork_id,
+                             const std::string& pin_path, StorageId fork_id,
                              const std::function<Status()>& prepare_deletion);
 
 // Like PurgeDeletedDatabase(), but first calls `discard_fork`, unless that is null, for each pin on

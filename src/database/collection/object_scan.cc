@@ -65,9 +65,9 @@ Result<UniqueId> ParsePathId(const std::string& component) {
 
 Status VisitLateObjects(const CollectionContext& context, const std::string& component,
                         std::span<const ObjectInfo> objects) {
-  ASSIGN_OR_RETURN(const DatabaseId database_id, ParsePathId(component));
+  ASSIGN_OR_RETURN(const StorageId storage_id, ParsePathId(component));
   ASSIGN_OR_RETURN(const bool is_retired,
-                   IsDatabaseRetired(context.store, database_id, context.request));
+                   IsDatabaseRetired(context.store, storage_id, context.request));
   if (!is_retired) return {};
   std::vector<std::string> paths;
   for (const ObjectInfo& object : objects) paths.push_back(object.key);

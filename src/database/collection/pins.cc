@@ -22,7 +22,7 @@ struct Pin {
   WAKEDB_FIELDS(layer_ids)
 };
 
-std::string MakeSourcePrefix(DatabaseId source_id) {
+std::string MakeSourcePrefix(StorageId source_id) {
   return fmt::format("{}{}/", kPinPrefix, source_id.ToString());
 }
 
@@ -32,8 +32,8 @@ std::string RemoveCopySuffix(const std::string& path) {
 
 std::string GetDirectory(const std::string& path) { return path.substr(0, path.rfind('/') + 1); }
 
-std::optional<DatabaseId> ParseForkId(const std::string& path) {
-  return DatabaseId::ParseHex(path.substr(path.rfind('/') + 1));
+std::optional<StorageId> ParseForkId(const std::string& path) {
+  return StorageId::ParseHex(path.substr(path.rfind('/') + 1));
 }
 
 // Returns nothing for the pin of a retired fork, which a late PUT has stored.
@@ -80,7 +80,7 @@ Status CheckPin(ObjectStore& store, const std::string& path,
 
 }  // namespace
 
-std::string MakePinPath(DatabaseId source_id, uint64_t version, DatabaseId fork_id) {
+std::string MakePinPath(StorageId source_id, uint64_t version, StorageId fork_id) {
   return fmt::format("{}{}/{}", MakeSourcePrefix(source_id), version, fork_id.ToString());
 }
 
@@ -147,7 +147,7 @@ Status CheckRequiredPins(ObjectStore& store, const std::string& name, const Mani
 
 Status VisitPins(ObjectStore& store, StorageId source_id, const StoreContext& context,
                  const PinVisitor& visit_pin) {
-  std::set<DatabaseId> visited_ids;
+  std::set<StorageId> visited_ids;
   return VisitPartitionedPaths(store, MakeSourcePrefix(source_id), kReadConcurrency, context,
                                [&](const ObjectInfo& object) {
                                  const auto fork_id = ParseForkId(object.key);
@@ -157,7 +157,7 @@ Status VisitPins(ObjectStore& store, StorageId source_id, const StoreContext& co
                                });
 }
 
-Result<std::string> FindPinPath(ObjectStore& store, DatabaseId fork_id,
+Result<std::string> FindPinPath(ObjectStore& store, StorageId fork_id,
                                 const StoreContext& context) {
   const std::string suffix = '/' + fork_id.ToString();
   std::string path;
@@ -181,7 +181,7 @@ Result<std::vector<LayerId>> ReadPinnedLayers(ObjectStore& store, const std::str
   return std::vector<LayerId>();
 }
 
-Result<std::set<LayerId>> ListPinnedLayers(ObjectStore& store, DatabaseId source_id,
+Result<std::set<LayerId>> ListPinnedLayers(ObjectStore& store, StorageId source_id,
                                            const StoreContext& context) {
   std::set<LayerId> layer_ids;
   std::string cursor;

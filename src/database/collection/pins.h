@@ -13,7 +13,7 @@ namespace wakedb {
 inline constexpr std::string_view kPinPrefix = "pins/";
 
 // Returns "pins/<source id>/<version>/<fork id>".
-std::string MakePinPath(DatabaseId source_id, uint64_t version, DatabaseId fork_id);
+std::string MakePinPath(StorageId source_id, uint64_t version, StorageId fork_id);
 // Returns "pins/<source id>/<version>-copy/<fork id>". Every release reads that object as a pin, so
 // the loss of either object releases no layer. Forks of earlier releases have no copy.
 std::string MakePinCopyPath(std::string path);
@@ -35,7 +35,7 @@ Status CheckVersionIsRetained(ObjectStore& store, const std::string& name, const
 Status CheckRequiredPins(ObjectStore& store, const std::string& name, const Manifest& manifest,
                          const StoreContext& context);
 
-using PinVisitor = std::function<Status(const std::string& pin_path, DatabaseId fork_id)>;
+using PinVisitor = std::function<Status(const std::string& pin_path, StorageId fork_id)>;
 
 // Calls `visit_pin` concurrently with the path and the fork id of each pin on `source_id`, also if
 // only its copy is stored.
@@ -43,8 +43,7 @@ Status VisitPins(ObjectStore& store, StorageId source_id, const StoreContext& co
                  const PinVisitor& visit_pin);
 
 // Returns the path of the pin of `fork_id`, or an empty string. It lists every pin in `store`.
-Result<std::string> FindPinPath(ObjectStore& store, DatabaseId fork_id,
-                                const StoreContext& context);
+Result<std::string> FindPinPath(ObjectStore& store, StorageId fork_id, const StoreContext& context);
 
 // Returns the layers of the pin or else of its copy, or none if neither is stored.
 Result<std::vector<LayerId>> ReadPinnedLayers(ObjectStore& store, const std::string& pin_path,
@@ -52,7 +51,7 @@ Result<std::vector<LayerId>> ReadPinnedLayers(ObjectStore& store, const std::str
 
 // Includes the layers that the source inherited. Reads one pin per pinned snapshot, whatever the
 // number of forks. It ignores the pins of retired forks. Any other damaged pin fails the call.
-Result<std::set<LayerId>> ListPinnedLayers(ObjectStore& store, DatabaseId source_id,
+Result<std::set<LayerId>> ListPinnedLayers(ObjectStore& store, StorageId source_id,
                                            const StoreContext& context);
 
 }  // namespace wakedb

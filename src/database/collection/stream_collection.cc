@@ -23,7 +23,7 @@ Result<DatabaseState> FindStateByName(const NodeContext& node, Catalog& catalog,
     return DatabaseState{DatabasePhase::kDeleted};
   }
   RETURN_IF_ERROR(stored);
-  if (stored->manifest.database_id != record.database_id)
+  if (GetInitialStorageId(stored->manifest.database_id) != record.database_id)
     return DatabaseState{DatabasePhase::kDeleted};
   return DatabaseState{DatabasePhase::kLive, record, *std::move(stored)};
 }
@@ -49,7 +49,7 @@ Result<DatabaseState> FindDatabaseState(const NodeContext& node, Catalog& catalo
   }
   if (is_retired) return DatabaseState{DatabasePhase::kRetired};
   return MakeError(ErrorCode::kCorrupt, "object {} is missing",
-                   MakeDatabaseRecordPath(database_id));
+                   MakeDatabaseRecordPath(GetInitialStorageId(database_id)));
 }
 
 Status TrimAbandonedStream(const CollectionContext& context, const NodeContext& node,

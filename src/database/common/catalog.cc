@@ -342,7 +342,8 @@ Status Catalog::FinishPendingChange(const std::string& name, const StoreContext&
 
 void Catalog::FinishPastRelocation(const std::string& name, const Manifest& manifest) {
   const StorageId storage_id = manifest.GetStorageId();
-  if (storage_id == manifest.database_id || finished_relocations_.FindHint(name) == storage_id)
+  if (storage_id == GetInitialStorageId(manifest.database_id) ||
+      finished_relocations_.FindHint(name) == storage_id)
     return;
   publisher_.SpawnBoundedTask(
       [this, name, storage_id, home_region = manifest.home_region](const StoreContext& context) {
@@ -359,8 +360,8 @@ Result<DatabaseRecord> Catalog::BeginCreation(const std::string& name, const Man
                    RetryUntilDeadline(context.deadline, ErrorCode::kUnavailable, [&] {
                      return PrepareTombstone(manifest.home_region, name, context);
                    }));
-  DatabaseRecord record{manifest.database_id, name, tombstone.manifest.revision,
-                        std::move(pin_path)};
+  DatabaseRecord record{GetInitialStorageId(manifest.database_id), name,
+                        tombstone.manifest.revision, std::move(pin_path)};
   RETURN_IF_ERROR(PutImmutableObject(home, MakeDatabaseRecordPath(record.database_id),
                                      EncodeObject(record), context));
   return record;

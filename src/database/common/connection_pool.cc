@@ -18,19 +18,19 @@ constexpr size_t kMaxLookupMissCount = 6;
 
 }  // namespace
 
-ConnectionPool& ConnectionPool::SelectPool(bool is_read_only) {
+SqlConnectionPool& SqlConnectionPool::SelectPool(bool is_read_only) {
   if (!is_read_only) return *this;
   if (!has_read_only_pool_) {
     const std::lock_guard lock(mutex_);
     if (!read_only_pool_)
       read_only_pool_ =
-          std::make_unique<ConnectionPool>(page_size_, max_size_bytes_, options_, observer_);
+          std::make_unique<SqlConnectionPool>(page_size_, max_size_bytes_, options_, observer_);
     has_read_only_pool_ = true;
   }
   return *read_only_pool_;
 }
 
-std::unique_ptr<Connection> ConnectionPool::ConnectionQueue::PopConnection() {
+std::unique_ptr<Connection> SqlConnectionPool::ConnectionQueue::PopConnection() {
   if (connections.empty()) return nullptr;
   std::unique_ptr<Connection> connection = std::move(connections.back().connection);
   connections.pop_back();
@@ -38,7 +38,7 @@ std::unique_ptr<Connection> ConnectionPool::ConnectionQueue::PopConnection() {
   return connection;
 }
 
-void ConnectionPool::ConnectionQueue::PushConnection(std::unique_ptr<Connection>& connection) {
+void SqlConnectionPool::ConnectionQueue::PushConnection(std::unique_ptr<Connection>& connection) {
   if (!connection || connections.size() >= kMaxIdleCount) return;
   const uint64_t program_count = connection->GetProgramCount();
   connections.insert(
@@ -46,7 +46,7 @@ void ConnectionPool::ConnectionQueue::PushConnection(std::unique_ptr<Connection>
       {std::move(connection), program_count});
 }
 
-void ConnectionPool::ConnectionQueue::RemoveUnusedConnections(ConnectionList& output) {
+void SqlConnectionPool::ConnectionQueue::RemoveUnusedConnections(ConnectionList& output) {
   const auto unused_end = connections.begin() + unused_count;
   for (Entry& entry : std::span(connections.begin(), unused_end))
     output.push_back(std::move(entry.connection));
@@ -55,12 +55,12 @@ void ConnectionPool::ConnectionQueue::RemoveUnusedConnections(ConnectionList& ou
 }
 
 // Needs `mutex_`.
-bool ConnectionPool::IsBusy() const {
+bool SqlConnectionPool::IsBusy() const {
   return std::max(shared_read_count_, previous_read_count_) >= kBusyReadCount;
 }
 
-Result<ConnectionPool::ReadOutcome> ConnectionPool::TryWarmRead(const Program& program,
-                                                                const ExecutionContext& context) {
+Result<SqlConnectionPool::ReadOutcome> SqlConnectionPool::TryWarmRead(
+    const Program& program, const ExecutionContext& context) {
   if (context.result_sink != nullptr) return ReadOutcome::kNotTried;
   // Bounds the waiting reads like the connections that they would otherwise hold.
   ResourceCharge charge(Resource::kSqlConnections);
@@ -86,7 +86,7 @@ Result<ConnectionPool::ReadOutcome> ConnectionPool::TryWarmRead(const Program& p
   }
 }
 
-std::optional<std::unique_ptr<Connection>> ConnectionPool::TakeWarmConnection() {
+std::optional<std::unique_ptr<Connection>> SqlConnectionPool::TakeWarmConnection() {
   if (uses_slots_) {
     WorkerSlot& slot = slots_[GetRuntime().GetWorkerIndex()];
     const std::lock_guard lock(slot.mutex);
@@ -100,7 +100,7 @@ std::optional<std::unique_ptr<Connection>> ConnectionPool::TakeWarmConnection() 
   return spare_.PopConnection();
 }
 
-void ConnectionPool::ReleaseWarmConnection(std::unique_ptr<Connection> connection) {
+void SqlConnectionPool::ReleaseWarmConnection(std::unique_ptr<Connection> connection) {
   if (connection->IsBoundToSession() || !connection->IsReusable()) return;
   if (uses_slots_) {
     WorkerSlot& slot = slots_[GetRuntime().GetWorkerIndex()];
@@ -119,7 +119,7 @@ void ConnectionPool::ReleaseWarmConnection(std::unique_ptr<Connection> connectio
   }
 }
 
-Result<std::unique_ptr<Connection>> ConnectionPool::AcquireConnection(bool is_writer) {
+Result<std::unique_ptr<Connection>> SqlConnectionPool::AcquireConnection(bool is_writer) {
   if (const std::lock_guard lock(mutex_);
       last_writer_ && (is_writer || (spare_.connections.empty() && !IsBusy()))) {
     return std::move(last_writer_);
@@ -127,13 +127,14 @@ Result<std::unique_ptr<Connection>> ConnectionPool::AcquireConnection(bool is_wr
   return AcquireSpareConnection();
 }
 
-Result<std::unique_ptr<Connection>> ConnectionPool::AcquireSpareConnection() {
+Result<std::unique_ptr<Connection>> SqlConnectionPool::AcquireSpareConnection() {
   if (const std::lock_guard lock(mutex_); !spare_.connections.empty())
     return spare_.PopConnection();
   return OpenConnection(page_size_, max_size_bytes_, options_, observer_);
 }
 
-void ConnectionPool::ReleaseConnection(std::unique_ptr<Connection> connection, bool has_committed) {
+void SqlConnectionPool::ReleaseConnection(std::unique_ptr<Connection> connection,
+                                          bool has_committed) {
   if (!connection->IsReusable()) return;
   const std::lock_guard lock(mutex_);
   if (has_committed) {
@@ -143,7 +144,7 @@ void ConnectionPool::ReleaseConnection(std::unique_ptr<Connection> connection, b
   spare_.PushConnection(connection);
 }
 
-void ConnectionPool::TrimConnections() {
+void SqlConnectionPool::TrimConnections() {
   if (has_read_only_pool_) read_only_pool_->TrimConnections();
   ConnectionList unused;  // Closed after the lock is released.
   const std::lock_guard lock(mutex_);
@@ -165,7 +166,7 @@ void ConnectionPool::TrimConnections() {
   spare_.RemoveUnusedConnections(unused);
 }
 
-size_t ConnectionPool::CloseConnections() {
+size_t SqlConnectionPool::CloseConnections() {
   size_t size_bytes = has_read_only_pool_ ? read_only_pool_->CloseConnections() : 0;
   ConnectionList closed;  // Closed after the lock is released.
   const std::lock_guard lock(mutex_);

@@ -21,10 +21,10 @@ namespace wakedb {
 //
 // All workers share the connections of most databases, which saves memory. In a hot database each
 // worker keeps a warm one to itself, so that it stays in that core's cache (journal/warm-path.md).
-class ConnectionPool {
+class SqlConnectionPool {
  public:
-  ConnectionPool(uint32_t page_size, uint64_t max_size_bytes, const SqlOptions& options,
-                 UsageObserver* observer)
+  SqlConnectionPool(uint32_t page_size, uint64_t max_size_bytes, const SqlOptions& options,
+                    UsageObserver* observer)
       : page_size_(page_size),
         max_size_bytes_(max_size_bytes),
         options_(options),
@@ -32,7 +32,7 @@ class ConnectionPool {
 
   // Read-only access has a pool of its own. A SQLite instance that it has corrupted could otherwise
   // answer, and write, for a request with full access.
-  ConnectionPool& SelectPool(bool is_read_only);
+  SqlConnectionPool& SelectPool(bool is_read_only);
 
   // Starts loading what the next warm read probably uses into the CPU's caches.
   void PrefetchWarmConnection() const {
@@ -103,7 +103,7 @@ class ConnectionPool {
   // Lets the requests of most databases skip the slots. Written under `mutex_`.
   std::atomic<bool> uses_slots_ = false;
   // Created once, under `mutex_`, before the flag is set.
-  std::unique_ptr<ConnectionPool> read_only_pool_;
+  std::unique_ptr<SqlConnectionPool> read_only_pool_;
   std::atomic<bool> has_read_only_pool_ = false;
   // Written under `mutex_`.
   PrefetchList hot_ranges_;

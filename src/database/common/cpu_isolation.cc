@@ -18,9 +18,12 @@ constexpr Duration kLongProgramCpuTime = 8ms;
 // the time to exhaust its own budget.
 constexpr Duration kHeavyProgramCpuTime = 16ms;
 constexpr Duration kMinIsolationDuration = 500ms;
-// A program that mostly waits for pages is not long, although its passes and requests add up. So
-// both limits rise by half of that wait, up to this (journal/wake-scheduling.md).
+// A wake's program that mostly waits for pages is not long, although its passes and requests add
+// up. So both limits rise by half of that wait, up to this (journal/wake-scheduling.md).
 constexpr Duration kMaxPageWaitAllowance = 48ms;
+// A program that starts later after its database was opened has no allowance. Cold scans of many
+// databases would otherwise stop the admission of all reads (journal/cold-scan-isolation.md).
+constexpr Duration kWakeDuration = 2s;
 
 bool IsOnLowPriorityWorker() {
   Runtime& runtime = GetRuntime();
@@ -128,7 +131,7 @@ class CpuIsolation::MeteredHost final : public TransactionHost {
     const Duration charge = cpu_time - std::exchange(charged_cpu_time_, cpu_time);
     total_charge_ += charge;
     const Duration excess_charge =
-        total_charge_ - std::min(context_.read_context.wait_time / 2, kMaxPageWaitAllowance);
+        total_charge_ - std::min(context_.read_context.wait_time / 2, max_page_wait_allowance_);
     const bool is_long = excess_charge >= kLongProgramCpuTime;
     if (is_long) current_work_tag.work_class = WorkClass::kBackground;
     if (!isolation_.options_.isolate_tenants) return;
@@ -144,6 +147,9 @@ class CpuIsolation::MeteredHost final : public TransactionHost {
   ExecutionContext& context_;
   const std::stop_token& stop_token_;
   Placement placement_;
+  const Duration max_page_wait_allowance_ = GetTime() - isolation_.creation_time_ < kWakeDuration
+                                                ? kMaxPageWaitAllowance
+                                                : Duration::zero();
   // The reading of the fiber's CPU clock up to which nothing is owed.
   Duration charged_cpu_time_ = GetRuntime().GetFiberCpuTime() + kFreeCpuTime;
   uint32_t charged_request_count_ = context_.read_context.request_count + kFreeRequestCount;

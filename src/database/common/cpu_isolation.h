@@ -47,6 +47,7 @@ class CpuIsolation {
   void WaitForTimeSlice();
 
   const DatabaseOptions& options_;
+  const TimePoint creation_time_ = GetTime();
   CpuBudget& node_budget_;
   CpuBudget budget_{/*core_count=*/0.1};
   std::mutex mutex_;

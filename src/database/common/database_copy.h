@@ -26,7 +26,7 @@ class alignas(64) DatabaseCopy {
   const std::string& GetName() const { return name_; }
   DatabaseId GetId() const { return id_; }
   PageStore& GetPages() const { return *pages_; }
-  ConnectionPool& GetConnections() { return connections_; }
+  SqlConnectionPool& GetConnections() { return connections_; }
   RequestCounter& GetRequestCounter() { return request_counter_; }
   CpuIsolation& GetIsolation() { return isolation_; }
   TimePoint GetLastUseTime() const { return last_use_time_; }
@@ -109,7 +109,7 @@ class alignas(64) DatabaseCopy {
   UsageMeter usage_meter_;
   // It also tells the ledger the name of the database.
   ResourceCharge memory_charge_{Resource::kMemory};
-  ConnectionPool connections_;
+  SqlConnectionPool connections_;
   CpuIsolation isolation_{node_};
   std::atomic<TimePoint> last_use_time_ = GetTime();
   RequestCounter request_counter_;

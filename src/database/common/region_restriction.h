@@ -1,7 +1,8 @@
 #pragma once
 
-// What removes a database from the caches of the regions that `allowed_regions` has excluded.
+// What finds and removes the copies of a database in regions that `allowed_regions` has excluded.
 
+#include "database/api/job.h"
 #include "database/common/node_context.h"
 
 namespace wakedb {
@@ -13,6 +14,24 @@ Status MarkRestrictedDatabase(const RegionalStores& stores, DatabaseId database_
 Status VisitRestrictedDatabases(const RegionalStores& stores,
                                 const std::function<void(DatabaseId)>& visit_id,
                                 const StoreContext& context);
+
+// The deleted database from which another was undeleted. It has that one's earlier pages.
+struct Predecessor {
+  static constexpr ObjectFormat kFormat = {"WKPD", 1};
+
+  DatabaseId database_id;
+  StorageLocation location;
+
+  WAKEDB_FIELDS(database_id, location)
+};
+
+// Precedes the manifest of `successor_id`. The object is permanent, so that neither a relocation
+// nor a purge breaks a chain of them.
+Status WritePredecessor(const RegionalStores& stores, DatabaseId successor_id,
+                        const Predecessor& predecessor, const StoreContext& context);
+// Fails with kNotFound unless `successor_id` was undeleted.
+Result<Predecessor> ReadPredecessor(const RegionalStores& stores, DatabaseId successor_id,
+                                    const StoreContext& context);
 
 // From the memory cache and the disk cache. After `deadline`, the removal of the file continues.
 Status EraseLocalCopies(const NodeContext& node, DatabaseId database_id, TimePoint deadline);

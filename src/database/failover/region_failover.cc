@@ -6,6 +6,7 @@
 
 #include "base/metrics.h"
 #include "cluster/heartbeat_reader.h"
+#include "database/common/frozen_manifest.h"
 #include "store/store_monitor.h"
 
 namespace wakedb {
@@ -31,6 +32,7 @@ void RegionFailover::StartFibers() {
     for (;; SleepFor(kRefreshInterval)) {
       RefreshRegions();
       RefreshOffers();
+      RemoveReleasedDatabases();
       HandBackDatabases();
     }
   });
@@ -40,9 +42,12 @@ void RegionFailover::RecordWake(const std::string& name, const Manifest& manifes
   const std::lock_guard lock(mutex_);
   if (manifest.primary_region == node_.GetLocalNode().region) {
     foreign_databases_.erase(name);
-  } else {
-    foreign_databases_[name] = {manifest.primary_region};
+    return;
   }
+  ForeignDatabase& database = foreign_databases_[name] = {manifest.primary_region};
+  if (!NeedsRelocation(node_.stores, manifest)) return;
+  database.unrelocated_manifest = std::make_unique<Manifest>(manifest);
+  database.unrelocated_manifest->owner.reset();
 }
 
 void RegionFailover::RefreshRegions() {
@@ -113,6 +118,16 @@ void RegionFailover::RefreshOffers() {
   node_.membership.SetFailoverOffers(std::move(offers));
 }
 
+void RegionFailover::RemoveReleasedDatabases() {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(foreign_databases_, [&](const auto& entry) {
+    const auto& [name, database] = entry;
+    if (primaries_.FindPrimary(name)) return false;
+    if (database.unrelocated_manifest) resume_relocation_(name, *database.unrelocated_manifest);
+    return true;
+  });
+}
+
 // A region that keeps failing soon after it starts gets none of its awake databases back.
 void RegionFailover::HandBackDatabases() {
   static auto& foreign_count = RegisterGauge(
@@ -120,8 +135,6 @@ void RegionFailover::HandBackDatabases() {
   const TimePoint now = GetTime();
   size_t attempt_count = 0;
   const std::lock_guard lock(mutex_);
-  std::erase_if(foreign_databases_,
-                [&](const auto& entry) { return !primaries_.FindPrimary(entry.first); });
   foreign_count.Set(foreign_databases_.size());
   for (auto& [name, database] : foreign_databases_) {
     const std::optional<TimePoint> live_time = regions_[database.primary_region].live_time;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "database/primary/primary_manager.h"
@@ -11,8 +12,14 @@ namespace wakedb {
 // Thread-safe.
 class RegionFailover {
  public:
-  RegionFailover(const NodeContext& node, PrimaryManager& primaries)
-      : node_(node), primaries_(primaries) {}
+  // Must not suspend.
+  using RelocationHandler = std::function<void(const std::string& name, const Manifest&)>;
+
+  // Calls `resume_relocation` when this node has released a database whose data has not reached its
+  // primary region. Only a node of that region relocates, and no wake may follow there.
+  RegionFailover(const NodeContext& node, PrimaryManager& primaries,
+                 RelocationHandler resume_relocation)
+      : node_(node), primaries_(primaries), resume_relocation_(std::move(resume_relocation)) {}
 
   void StartFibers();
 
@@ -34,16 +41,20 @@ class RegionFailover {
   struct ForeignDatabase {
     std::string primary_region;
     TimePoint next_attempt_time = TimePoint::min();
+    // Without an owner. Null unless the database needs a relocation.
+    std::unique_ptr<Manifest> unrelocated_manifest;
   };
 
   void RefreshRegions();
   // Returns once the region is dead or has a node again.
   void ObserveRegion(const std::string& name, Region& region);
   void RefreshOffers();
+  void RemoveReleasedDatabases();
   void HandBackDatabases();
 
   const NodeContext& node_;
   PrimaryManager& primaries_;
+  const RelocationHandler resume_relocation_;
   std::atomic<bool> has_spare_capacity_ = true;
 
   // Only fibers of the system worker use these. A region is never erased.

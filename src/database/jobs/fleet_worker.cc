@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
+
 #include "database/common/retry.h"
 #include "database/jobs/job_reconciler.h"
 
@@ -9,10 +11,11 @@ namespace wakedb {
 namespace {
 
 constexpr Duration kStepTimeout = 2min;
-// How long the retryable errors of one database are retried.
+// How long the retryable errors of one database, or the outage of one region's bucket, are retried.
 constexpr Duration kDatabaseTimeout = 2min;
 // No database starts later than this after the job was last read, so that a cancellation shows.
 constexpr Duration kCheckpointInterval = 2s;
+constexpr Duration kMaxOutageRetryDelay = 5s;
 constexpr size_t kMaxErrorSize = 300;
 constexpr size_t kReadConcurrency = 64;
 
@@ -132,10 +135,25 @@ class FleetWorker {
     position.offset = 0;
   }
 
-  Status RunAction(const FleetJobRequest& request, const SelectedDatabase& database) const {
-    Status status =
-        RetryUntilDeadline(GetTime() + kDatabaseTimeout, ErrorCode::kOutcomeUnknown,
-                           [&] { return RunFleetAction(services_, request, database); });
+  // The databases of a region share the timeout of an outage, so that a lost bucket delays those of
+  // other regions only once.
+  Status RetryAction(const FleetJobRequest& request, const SelectedDatabase& database) {
+    const TimePoint deadline = GetTime() + kDatabaseTimeout;
+    for (Backoff backoff(kMaxOutageRetryDelay);;) {
+      Status status = RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, [&] {
+        return RunFleetAction(services_, request, database);
+      });
+      if (status) outage_deadlines_.erase(database.primary_region);
+      if (status || !IsBucketUnreachable(status.error())) return status;
+      const TimePoint outage_deadline =
+          outage_deadlines_.try_emplace(database.primary_region, deadline).first->second;
+      if (!backoff.WaitBeforeRetry(std::min(deadline, outage_deadline)) || !stored_.job.IsRunning())
+        return status;
+    }
+  }
+
+  Status RunAction(const FleetJobRequest& request, const SelectedDatabase& database) {
+    Status status = RetryAction(request, database);
     // It has been deleted since the selection, perhaps by an earlier attempt.
     if (status || status.HasError(ErrorCode::kNotFound)) return {};
     spdlog::warn("job_database_failed id={} database={} error={:?}", stored_.job.id.ToString(),
@@ -218,6 +236,8 @@ class FleetWorker {
   StoredJob stored_;
   UniqueId selection_id_;
   std::vector<SelectedDatabase> selection_;
+  // By primary region, while its actions find a bucket unreachable.
+  std::map<std::string, TimePoint> outage_deadlines_;
 };
 
 }  // namespace

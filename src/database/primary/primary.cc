@@ -115,8 +115,8 @@ bool Primary::FinishManifestRead(std::optional<UniqueId> nonce, TimePoint read_t
   return is_match;
 }
 
-bool Primary::WaitForManifestRead(TimePoint deadline) {
-  std::unique_lock lock(mutex_);
+bool Primary::StartManifestRead() {
+  const std::lock_guard lock(mutex_);
   if (state_ != State::kClaiming || !allows_manifest_reads_) return false;
   if (!std::exchange(is_reading_manifest_, true)) {
     SpawnFiber([self = shared_from_this()] {
@@ -125,7 +125,16 @@ bool Primary::WaitForManifestRead(TimePoint deadline) {
       self->FinishManifestRead(nonce ? std::optional(*nonce) : std::nullopt, read_time);
     });
   }
-  return changed_.WaitUntil(lock, deadline, [&, start_count = manifest_read_count_] {
+  return true;
+}
+
+bool Primary::WaitForManifestRead(TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  const size_t start_count = manifest_read_count_;
+  lock.unlock();
+  if (!StartManifestRead()) return false;
+  lock.lock();
+  return changed_.WaitUntil(lock, deadline, [&] {
     return state_ != State::kClaiming || manifest_read_count_ != start_count;
   });
 }

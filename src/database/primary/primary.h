@@ -126,8 +126,10 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   Status WaitForProof(TimePoint deadline,
                       const RequestTimes& request = {.arrival_time = GetTime()});
   WallTime GetLeaseExpiry() const { return stream_->GetLeaseExpiry(); }
-  // While the claim of a wake is pending, another GET may give the proof of F2 sooner. Waits for
-  // the running or a new one, or for the claim. Returns false if no such GET is possible.
+  // While the claim of a wake is pending, another GET may give the proof of F2 sooner. Starts one
+  // unless one is running. Returns false if no such GET is possible.
+  bool StartManifestRead();
+  // Like StartManifestRead(), but then waits for that GET or for the claim.
   bool WaitForManifestRead(TimePoint deadline);
   // The manifest GET alone proves the confirmed state fresh as of this time (F2).
   TimePoint GetInitialFreshTime() const { return fresh_as_of_; }
@@ -211,7 +213,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   SnapshotWriter snapshots_;
   UnlockPolicy unlock_policy_;
   RowidAllocator rowid_allocator_{pipeline_.GetConfirmedLsn()};
-  std::atomic<Lsn> untracked_lsn_ = UINT64_MAX;
+  std::atomic<Lsn> untracked_lsn_ = std::numeric_limits<Lsn>::max();
   StarvationDetector starvation_detector_;
   std::atomic<bool> is_flushing_ = false;
   std::atomic<bool> is_compacting_ = false;

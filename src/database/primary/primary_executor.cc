@@ -2,6 +2,7 @@
 
 #include "base/error_effect.h"
 #include "database/primary/primary_execution.h"
+#include "sql/program_effects.h"
 
 namespace wakedb {
 namespace {
@@ -86,9 +87,12 @@ Result<QueryAnswer> PrimaryExecutor::ExecuteOnBinding(SessionBinding binding,
           ? ExecuteWithoutWrites(node_, index_rebuilder_, binding, query)
           : ExecuteOnPrimary(node_, index_rebuilder_, binding, query);
   if (answer && binding.HasState()) {
-    binding.expiry_time =
-        GetTime() + (answer->response.is_in_transaction ? node_.options.idle_transaction_timeout
-                                                        : node_.options.idle_session_timeout);
+    binding.may_have_temporary_state |=
+        AnalyzeEffects(query.request.program).may_create_temporary_state;
+    // The connection of a failed COMMIT only awaits a ROLLBACK, which may never come.
+    const bool is_long_lived = binding.may_have_temporary_state && !binding.IsInTransaction();
+    binding.expiry_time = GetTime() + (is_long_lived ? node_.options.idle_session_timeout
+                                                     : node_.options.idle_transaction_timeout);
     answer->session.binding = {node_.GetLocalNode(), bindings_.StoreBinding(std::move(binding))};
   }
   return answer;

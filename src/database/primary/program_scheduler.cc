@@ -102,12 +102,12 @@ Status ProgramScheduler::ExecuteOnConnection(ExecutionContext& context) {
   const absl::Cleanup release_permit = [&] {
     if (permits != nullptr) permits->ReleasePermit();
   };
-  ConnectionPool& pool =
+  SqlConnectionPool& pool =
       primary_.GetConnections().SelectPool(query_.request.is_read_only && !upgrade_);
   std::unique_ptr<Connection>& connection = binding_.connection;
   if (!connection && query_.envelope.is_stateless_read) {
     ASSIGN_OR_RETURN(const auto outcome, pool.TryWarmRead(*program_, context));
-    if (outcome == ConnectionPool::ReadOutcome::kFinished) return {};
+    if (outcome == SqlConnectionPool::ReadOutcome::kFinished) return {};
   }
   if (!connection) {
     ASSIGN_OR_RETURN(connection, has_started_unlocked_

@@ -31,6 +31,10 @@ void ResultValidator::StartProgram() {
   // Proven first, so that the read stays valid if the database is released while it runs.
   is_fresh_ = query_.envelope.is_stateless_read && primary_.HasProof(query_.GetTimes());
   observed_lsn_ = GetBindingLsn();
+  // The GET overlaps the execution.
+  if (query_.envelope.is_stateless_read && !is_fresh_ &&
+      !query_.AcceptsFreshTime(primary_.GetInitialFreshTime()))
+    primary_.StartManifestRead();
 }
 
 Lsn ResultValidator::GetBindingLsn() const {

@@ -95,9 +95,10 @@ Result<VersionedManifest> SnapshotWriter::ResolveClaim(const VersionedManifest& 
 }
 
 Result<UniqueId> SnapshotWriter::ReadStoredNonce() const {
-  ASSIGN_OR_RETURN(
-      const VersionedManifest stored,
-      ReadManifest(store_, database_.GetName(), {GetTime() + node_.options.request_timeout}));
+  ASSIGN_OR_RETURN(const VersionedManifest stored,
+                   ReadManifest(store_, database_.GetName(),
+                                {.deadline = GetTime() + node_.options.request_timeout,
+                                 .round_request_count = 1}));
   return stored.manifest.nonce;
 }
 

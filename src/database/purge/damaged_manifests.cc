@@ -50,7 +50,8 @@ Result<Manifest> ReconstructManifest(const RegionalStores& stores, ObjectStore& 
                                      StorageId storage_id, const StoreContext& context) {
   Manifest manifest;
   ASSIGN_OR_RETURN(manifest.database_id, FindDatabaseId(store, storage_id, context));
-  if (storage_id != manifest.database_id) manifest.snapshot.lineage.storage_id = storage_id;
+  if (storage_id != GetInitialStorageId(manifest.database_id))
+    manifest.snapshot.lineage.storage_id = storage_id;
   manifest.home_region = stores.FindRegion(store);
   return manifest;
 }

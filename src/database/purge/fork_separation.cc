@@ -7,7 +7,7 @@
 namespace wakedb {
 namespace {
 
-Status AdvanceFork(const CollectionContext& context, OwnerControl& control, DatabaseId fork_id) {
+Status AdvanceFork(const CollectionContext& context, OwnerControl& control, StorageId fork_id) {
   ASSIGN_OR_RETURN(const auto state, ReadDatabaseState(context.store, fork_id, context.request));
   if (state.phase == DatabasePhase::kUnknown)
     return MakeError(ErrorCode::kCorrupt, "object {} is missing", MakeDatabaseRecordPath(fork_id));
@@ -37,7 +37,7 @@ SeparationProgress SeparateForks(const CollectionContext& context, OwnerControl&
       return parent_id == source_id ? layer_id.database_id == source_id
                                     : layer_id.database_id != parent_id;
     };
-    const auto visit_pin = [&](const std::string& pin_path, DatabaseId fork_id) -> Status {
+    const auto visit_pin = [&](const std::string& pin_path, StorageId fork_id) -> Status {
       ASSIGN_OR_RETURN(const auto layer_ids,
                        ReadPinnedLayers(context.store, pin_path, context.request));
       if (std::ranges::none_of(layer_ids, keeps_source_layer)) return {};

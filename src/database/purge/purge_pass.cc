@@ -47,7 +47,7 @@ Status PurgeStorageId(const NodeContext& node, const std::string& name,
   const StorageId storage_id = location.storage_id;
   const CollectionContext collection{node.options.collection, store, context};
   ASSIGN_OR_RETURN(DatabaseState state, ReadDeletedDatabaseState(store, name, storage_id, context));
-  const auto discard_fork = [&](const std::string& pin_path, DatabaseId fork_id) {
+  const auto discard_fork = [&](const std::string& pin_path, StorageId fork_id) {
     return DiscardUnfinishedFork(collection, node.stores, pin_path, fork_id,
                                  [&] { return record_location({location.region, fork_id}); });
   };

@@ -141,9 +141,10 @@ Status PurgeService::RunJobStep(StoredJob& stored, WallTime now) {
     // The caches know a fork's shared layers only by their storage id.
     for (const StorageLocation& location : initial.locations) {
       const StorageId id = location.storage_id;
-      if (id == target.database_id) continue;
+      if (id == GetInitialStorageId(target.database_id)) continue;
       RETURN_IF_ERROR(MarkPurgedStorageId(node_.stores, id, context));
-      RETURN_IF_ERROR(control_.EraseCaches(target.name, id, context.deadline));
+      RETURN_IF_ERROR(
+          control_.EraseCaches(target.name, GetUnrelocatedDatabaseId(id), context.deadline));
     }
   }
   ASSIGN_OR_RETURN(const std::vector<std::string> absent_node_ids,

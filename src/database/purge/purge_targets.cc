@@ -181,11 +181,11 @@ class TargetSearch {
 
   Status FindById(ObjectStore& store) {
     const DatabaseId id = *database_id_;
-    const PurgeTarget target{name_, id, id, stores_.FindRegion(store)};
+    const PurgeTarget target{name_, id, GetInitialStorageId(id), stores_.FindRegion(store)};
     ASSIGN_OR_RETURN(const auto relocation, ReadRelocationRecord(store, id, context_));
     ASSIGN_OR_RETURN(const bool is_candidate,
                      relocation ? Result<bool>(relocation->name == name_)
-                                : MayBeDeletedUnderName(store, name_, id, context_));
+                                : MayBeDeletedUnderName(store, name_, target.storage_id, context_));
     if (is_candidate) AddCandidate(target, Evidence::kPastExistence);
     return {};
   }
@@ -205,7 +205,7 @@ class TargetSearch {
         RETURN_IF_ERROR(state);
       }
       if (state->phase == DatabasePhase::kDeleted)
-        AddCandidate({name_, id, id, region}, Evidence::kPastExistence);
+        AddCandidate({name_, GetUnrelocatedDatabaseId(id), id, region}, Evidence::kPastExistence);
     }
     return {};
   }
@@ -254,8 +254,8 @@ Result<std::vector<StorageLocation>> FindStorageLocations(const RegionalStores& 
   }
   ASSIGN_OR_RETURN(std::optional<RelocationRecord> record, std::move(home_record));
   // The record was lost. The storage id still shows the relocation.
-  if (!record && target.storage_id != database_id)
-    record = RelocationRecord{target.name, {database_id, target.storage_id}};
+  if (!record && target.storage_id != GetInitialStorageId(database_id))
+    record = RelocationRecord{target.name, {GetInitialStorageId(database_id), target.storage_id}};
 
   std::vector<StorageLocation> locations;
   const auto add_locations = [&](ObjectStore& store, const std::vector<StorageId>& storage_ids) {
@@ -268,7 +268,7 @@ Result<std::vector<StorageLocation>> FindStorageLocations(const RegionalStores& 
     return {};
   };
   if (record) RETURN_IF_ERROR(VisitStores(stores, add_recorded_locations));
-  add_locations(home, record ? record->storage_ids : std::vector{database_id});
+  add_locations(home, record ? record->storage_ids : std::vector{GetInitialStorageId(database_id)});
   return locations;
 }
 

@@ -21,7 +21,9 @@ class ObjectCopier {
 
   // Both need a successful CopyLayers().
   uint64_t GetOldestVersion() const { return oldest_->lineage.version; }
-  Epoch GetMaxLayerEpoch() const { return copies_.empty() ? 0 : copies_.rbegin()->first.epoch; }
+  Epoch GetMaxLayerEpoch() const {
+    return copies_.empty() ? Epoch() : copies_.rbegin()->first.epoch;
+  }
 
  private:
   Result<StoredSnapshot> FindOldestSnapshot(const Manifest& manifest);

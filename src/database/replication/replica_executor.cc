@@ -1,6 +1,7 @@
 #include "database/replication/replica_executor.h"
 
 #include "base/metrics.h"
+#include "storage/cache/copy_policy.h"
 
 namespace wakedb {
 namespace {
@@ -16,13 +17,24 @@ prometheus::Counter& RegisterForwardCounter(const std::string& reason) {
                          {{"reason", reason}});
 }
 
+// A page from another region is charged by the byte, and most cold pages of a large database are
+// not read again (journal/replica-warming.md).
+bool WarmsAtFirstMiss(const Replica& replica, const Snapshot& snapshot) {
+  return !replica.HasRemoteHome() ||
+         uint64_t{snapshot.GetCommit().page_count} * snapshot.GetPageSize() <= kFreeRemoteBytes;
+}
+
 // Fails on a cache miss until fetching is allowed.
 class CachedSnapshot final : public Snapshot {
  public:
-  explicit CachedSnapshot(SnapshotRef snapshot) : snapshot_(std::move(snapshot)) {}
+  explicit CachedSnapshot(const Replica& replica)
+      : snapshot_(replica.GetPages().GetVisibleSnapshot()),
+        is_local_only_(!WarmsAtFirstMiss(replica, *snapshot_)) {}
 
   void AllowFetching() { may_fetch_ = true; }
   bool MayFetch() const { return may_fetch_; }
+  // Returns the first page that was missed without a request for it, or 0.
+  PageNumber GetUnrequestedPage() const { return unrequested_page_; }
 
   uint32_t GetPageSize() const override { return snapshot_->GetPageSize(); }
   const CommitInfo& GetCommit() const override { return snapshot_->GetCommit(); }
@@ -48,7 +60,10 @@ class CachedSnapshot final : public Snapshot {
     // Unlike FindCachedPage(), this caches the page image, which later commits then update. An
     // expired deadline makes a miss fail at once, after it has started its request.
     ReadContext expired_context{TimePoint(), StorePriority::kPrefetch};
-    return snapshot_->ReadPage(page_number, expired_context);
+    expired_context.is_local_only = is_local_only_;
+    Result<PageRef> page = snapshot_->ReadPage(page_number, expired_context);
+    if (!page && is_local_only_ && unrequested_page_ == 0) unrequested_page_ = page_number;
+    return page;
   }
 
   Status FetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override {
@@ -58,12 +73,14 @@ class CachedSnapshot final : public Snapshot {
 
   void PrefetchPages(std::span<const PageNumber> page_numbers,
                      ReadContext& context) const override {
-    snapshot_->PrefetchPages(page_numbers, context);
+    if (may_fetch_ || unrequested_page_ == 0) snapshot_->PrefetchPages(page_numbers, context);
   }
 
  private:
   const SnapshotRef snapshot_;
+  const bool is_local_only_;
   bool may_fetch_ = false;
+  mutable std::atomic<PageNumber> unrequested_page_ = 0;
 };
 
 class SnapshotHost final : public TransactionHost {
@@ -109,10 +126,10 @@ Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, FormatLevel format_level
       host,        read_context,        answer.session.portable, answer.response.results,
       result_sink, request.is_read_only};
   const auto execute = [&](ExecutionContext& metered) -> Status {
-    ConnectionPool& pool = replica.GetConnections().SelectPool(request.is_read_only);
+    SqlConnectionPool& pool = replica.GetConnections().SelectPool(request.is_read_only);
     ASSIGN_OR_RETURN(const auto outcome, pool.TryWarmRead(request.program, metered));
-    if (outcome == ConnectionPool::ReadOutcome::kFinished) return {};
-    if (outcome == ConnectionPool::ReadOutcome::kMissed && !may_fetch) return MakeMissError();
+    if (outcome == SqlConnectionPool::ReadOutcome::kFinished) return {};
+    if (outcome == SqlConnectionPool::ReadOutcome::kMissed && !may_fetch) return MakeMissError();
     ASSIGN_OR_RETURN(auto connection, pool.AcquireConnection());
     RETURN_IF_ERROR(connection->ExecuteProgram(request.program, metered));
     if (!connection->IsBoundToSession()) pool.ReleaseConnection(std::move(connection));
@@ -143,7 +160,7 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
     stale_count.Increment();
     return std::nullopt;
   }
-  const auto snapshot = std::make_shared<CachedSnapshot>(replica->GetPages().GetVisibleSnapshot());
+  const auto snapshot = std::make_shared<CachedSnapshot>(*replica);
   if (replica->IsAheadOfOwner(query, *snapshot)) {
     static auto& ahead_count = RegisterForwardCounter("ahead");
     ahead_count.Increment();
@@ -212,7 +229,9 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
   }
   if (is_answer_final()) return std::make_optional(std::move(answer));
   cold_count.Increment();
-  StartWarming(replica, query);
+  const PageNumber page_number = snapshot->GetUnrequestedPage();
+  if (page_number == 0 || missed_pages_.RecordMiss(replica->GetId(), page_number))
+    StartWarming(replica, query);
   return std::nullopt;
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "database/replication/miss_filter.h"
 #include "database/replication/replica.h"
 
 namespace wakedb {
@@ -13,7 +14,7 @@ namespace wakedb {
 //
 // Each page miss of a replica costs a round trip to a distant bucket, while forwarding costs one in
 // all. A read therefore uses cached pages only. After a miss it is forwarded, and runs again in the
-// background to fetch its pages.
+// background to fetch its pages. For a large database in another region that needs a repeated miss.
 class ReplicaExecutor {
  public:
   explicit ReplicaExecutor(const NodeContext& node) : node_(node) {}
@@ -29,6 +30,7 @@ class ReplicaExecutor {
   void StartWarming(const std::shared_ptr<Replica>& replica, const ActiveQuery& query);
 
   const NodeContext& node_;
+  MissFilter missed_pages_;
 };
 
 }  // namespace wakedb

@@ -149,6 +149,7 @@ Result<QueryAnswer> QueryRouter::RouteWithRetries(QueryEnvelope& envelope,
                           now + node_.options.request_timeout};
   envelope.streams_results = result_sink != nullptr;
   envelope.route = {};
+  std::string previous_message;
   for (Backoff backoff;;) {
     Result<QueryAnswer> answer = FollowRedirects(envelope, query);
     if (answer) {
@@ -162,10 +163,17 @@ Result<QueryAnswer> QueryRouter::RouteWithRetries(QueryEnvelope& envelope,
     if (query.IsIdempotent()) RuleOutCommit(answer.error());
     if (code == ErrorCode::kOverloaded || request.stop_token.stop_requested()) return answer;
     InvalidateRoute(envelope.database_name);
+    // The deadline can end the last attempt before that has found the cause.
+    std::string& message = answer.error().message;
+    if (code == ErrorCode::kUnavailable && GetTime() >= query.deadline &&
+        !previous_message.empty() && previous_message != message) {
+      message += fmt::format(" (previous attempt: {})", previous_message);
+    }
     if (!may_retry || has_streamed || envelope.session.binding ||
         !backoff.WaitBeforeRetry(query.deadline)) {
       return answer;
     }
+    previous_message = std::move(message);
     envelope.route = {.may_use_hint = false};
   }
 }

@@ -17,6 +17,7 @@ class RoutedSession final : public Session {
 
   Result<QueryResponse> ExecuteQuery(const QueryRequest& request,
                                      const ResultSink* result_sink) override {
+    const StreamState initial_state = state_;
     const bool was_aborted = state_.phase == TransactionPhase::kAborted;
     const bool was_bound = envelope_.session.binding.has_value();
     Result<QueryResponse> response = ExecuteAction(request, result_sink);
@@ -28,7 +29,10 @@ class RoutedSession final : public Session {
         (is_unstarted && StartsWithRollback(request.program))) {
       return ExecuteAction(request, result_sink);
     }
-    return response;
+    // The expired connection was that of a failed COMMIT, so the stream has lost nothing.
+    if (!is_unstarted || !initial_state.IsMovable()) return response;
+    state_ = initial_state;
+    return ExecuteAction(request, result_sink);
   }
 
   void AbortTransaction() override {

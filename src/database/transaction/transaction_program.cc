@@ -1,5 +1,7 @@
 #include "database/transaction/transaction_program.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "database/api/statement_hints.h"
@@ -72,11 +74,16 @@ bool StartsWithTransactionEnd(const Program& program, size_t max_sql_bytes) {
   const Step& step = program.steps.front();
   if (step.sql.size() >= std::min(max_sql_bytes, kMaxTextBytes)) return false;
   // SQLite refuses a kExecute step with a second statement, and any step with a NUL.
+  std::string_view sql = step.sql;
+  if (step.kind == Step::Kind::kSequence) sql = sql.substr(0, sql.find(';'));
+  // Tokenizer skips some comments and white space that SQLite refuses, so only words qualify.
+  const auto is_plain = [](char character) {
+    return absl::ascii_isalpha(character) || std::string_view(" \t\r\n;").contains(character);
+  };
   return RunsSql(step) && step.condition.empty() && step.positional_arguments.empty() &&
          step.named_arguments.empty() && !step.sql.contains('\0') &&
-         ClassifyStatement(step.sql) == kEndTransaction &&
-         (step.kind == Step::Kind::kSequence ||
-          ClassifyStatement(SkipStatement(step.sql)) == kEmpty);
+         std::ranges::all_of(sql, is_plain) && ClassifyStatement(sql) == kEndTransaction &&
+         ClassifyStatement(SkipStatement(sql)) == kEmpty;
 }
 
 bool RunsNoStatement(const Program& program) {

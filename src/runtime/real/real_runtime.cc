@@ -42,21 +42,14 @@ class RealRuntime final : public Runtime {
       main_task();
       for (Worker& worker : workers_) worker.Stop();
     });
-    std::vector<const WorkerLoad*> loads(options_.worker_count);
-    for (size_t index = 0; index < loads.size(); ++index) loads[index] = &workers_[index].GetLoad();
-    const auto run_worker = [&](size_t index) {
-      shared_worker_loads = loads;
-      workers_[index].RunEventLoop(*this);
-      shared_worker_loads = {};
-    };
     std::vector<std::jthread> threads;
     for (size_t index = 1; index < workers_.size(); ++index) {
       threads.emplace_back([&, index] {
         if (IsLowPriority(index)) low_priority_policy_.LowerPriority();
-        run_worker(index);
+        workers_[index].RunEventLoop(*this);
       });
     }
-    run_worker(0);
+    workers_[0].RunEventLoop(*this);
   }
 
   TimePoint GetTime() override { return ReadBootTime(); }

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <unistd.h>
 
 #include <boost/container/static_vector.hpp>
 #include <system_error>
@@ -148,6 +149,7 @@ Status RealSocket::WriteBuffers(std::span<const std::string_view> buffers, TimeP
 // Closing a descriptor that has or later gets unread input resets the connection and discards
 // unsent output, so a background fiber first reads to the end of the stream.
 void RealSocket::Close() {
+  if (detached_descriptor_ >= 0) close(std::exchange(detached_descriptor_, -1));
   if (!IsOpen()) return;
   for (WorkerFiber* waiter : {descriptor_.input.waiter, descriptor_.output.waiter}) {
     if (waiter != nullptr) waiter->Resume();
@@ -157,9 +159,10 @@ void RealSocket::Close() {
 }
 
 void RealSocket::Abort() {
-  if (!IsOpen()) return;
+  const int descriptor = IsOpen() ? descriptor_.number : detached_descriptor_;
+  if (descriptor < 0) return;
   constexpr linger kReset{.l_onoff = 1, .l_linger = 0};
-  setsockopt(descriptor_.number, SOL_SOCKET, SO_LINGER, &kReset, sizeof(kReset));
+  setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &kReset, sizeof(kReset));
   needs_linger_ = false;
   Close();
 }

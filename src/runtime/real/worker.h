@@ -69,7 +69,6 @@ class Worker {
   bool TryBeginMigration();
   // Any thread may call it.
   bool HasSteadyReads(TimePoint now) const { return run_queue_.HasSteadyReads(now); }
-  const WorkerLoad& GetLoad() const { return run_queue_.GetLoad(); }
   bool HasWakeBacklog() const { return run_queue_.HasWakeBacklog(slice_start_time_); }
   void SpawnFiberAfterAdmission(const AdmissionRequest& request, Task task) {
     run_queue_.PushRequest(CreateFiber(std::move(task), request.tag), slice_start_time_,

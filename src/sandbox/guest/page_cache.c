@@ -19,7 +19,7 @@ enum {
   // SQLite may read past the end of a corrupt page, and relies on its own cache's trailer for that.
   kPaddingBytes = 272,
   // A binary search in a page is a chain of CPU cache misses, which prefetching the page overlaps.
-  // Later fetches of a transaction mostly repeat, as in a join, so they are not prefetched.
+  // Later fetches of a transaction mostly repeat, as in a join, so only a scan prefetches.
   kPrefetchedPageBytes = 4096,
   kPrefetchedPagesPerTransaction = 64,
   kEvictionHistoryCount = 1024,
@@ -74,6 +74,8 @@ typedef struct sqlite3_pcache {
   Pgno max_page_number;
   // Fetches since that of page 1.
   uint32_t fetch_count;
+  // Of the last call of PrefetchForScan().
+  Pgno previous_page_number;
   // Its address at the last fetch. Only for prefetching.
   const CachedPage* first_page;
   // Only the main cache has slabs. It uses malloc() for the pages that exceed them.
@@ -239,6 +241,20 @@ static PageEntry EvictPage(PageCache* cache) {
   }
 }
 
+static void PrefetchPage(const PageCache* cache, PageEntry entry) {
+  NativePrefetchMemory(GetPage(entry),
+                       cache->image_offset + MIN(cache->page_size, kPrefetchedPageBytes));
+}
+
+// A scan that has advanced by one page probably reads the following one next.
+static void PrefetchForScan(PageCache* cache, Pgno page_number) {
+  const bool is_scan = page_number == cache->previous_page_number + 1;
+  cache->previous_page_number = page_number;
+  if (!is_scan) return;
+  const PageEntry* const next_entry = FindEntry(cache, page_number + 1);
+  if (next_entry->page_number != 0) PrefetchPage(cache, *next_entry);
+}
+
 static CachedPage* FindPage(PageCache* cache, Pgno page_number) {
   if (cache->page_count == 0) return NULL;
   // Each transaction starts with page 1, of which it reads only the header.
@@ -250,8 +266,11 @@ static CachedPage* FindPage(PageCache* cache, Pgno page_number) {
   if (entry->is_pinned) return page;
   LoadPageIfAbsent(cache, entry);
   if (page_number == 1) cache->first_page = page;
-  if (page_number != 1 && cache->fetch_count <= kPrefetchedPagesPerTransaction)
-    NativePrefetchMemory(page, cache->image_offset + MIN(cache->page_size, kPrefetchedPageBytes));
+  if (cache->fetch_count > kPrefetchedPagesPerTransaction) {
+    PrefetchForScan(cache, page_number);
+  } else if (page_number != 1) {
+    PrefetchPage(cache, *entry);
+  }
   ++cache->pinned_count;
   entry->is_pinned = true;
   return page;

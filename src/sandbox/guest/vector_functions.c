@@ -1,5 +1,7 @@
 // The scalar SQL functions on vectors.
 
+#include <math.h>
+
 #include "vectors.h"
 
 static void ReportError(sqlite3_context* context, int code, char* error) {
@@ -33,7 +35,8 @@ static void FormatVector(sqlite3_context* context, int, sqlite3_value** argument
   sqlite3StrAccumInit(&text, database, NULL, 0, database->aLimit[SQLITE_LIMIT_LENGTH]);
   sqlite3_str_appendchar(&text, 1, '[');
   for (uint32_t index = 0; index < vector.dimension_count; ++index)
-    sqlite3_str_appendf(&text, index == 0 ? "%g" : ",%g", GetElement(&vector, index));
+    sqlite3_str_appendf(&text, index == 0 ? "%g" : ",%g",
+                        RoundToPrintedDigits(GetElement(&vector, index)));
   sqlite3_str_appendchar(&text, 1, ']');
   sqlite3_free(vector.allocation);
   sqlite3ResultStrAccum(context, &text);
@@ -68,7 +71,7 @@ static void ComputeDistance(sqlite3_context* context, int, sqlite3_value** argum
   const enum VectorMetric metric = (uintptr_t)sqlite3_user_data(context);
   float distance = 0;
   if (code == SQLITE_OK)
-    code = MeasureDistance(&vectors[0], &vectors[1], metric, &distance, &error);
+    code = MeasureDistance(&vectors[0], &vectors[1], metric, INFINITY, &distance, &error);
   for (int index = 0; index < ArraySize(vectors); ++index)
     CacheParsedVector(context, index, &vectors[index]);
   if (code != SQLITE_OK) return ReportError(context, code, error);

@@ -154,7 +154,10 @@ static int ScanRows(SearchCursor* cursor, sqlite3_stmt* statement, const Vector*
     Vector vector = {};
     Match match = {.key = &row[0]};
     code = ReadVector(&row[1], kFloat32Vector, &vector, error);
-    if (code == SQLITE_OK) code = MeasureDistance(query, &vector, metric, &match.distance, error);
+    const float max_distance =
+        cursor->match_count == max_count ? cursor->matches[0].distance : INFINITY;
+    if (code == SQLITE_OK)
+      code = MeasureDistance(query, &vector, metric, max_distance, &match.distance, error);
     if (code == SQLITE_OK) code = OfferMatch(cursor, match, max_count);
     sqlite3_free(vector.allocation);
   }

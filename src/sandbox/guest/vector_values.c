@@ -66,7 +66,7 @@ static int ParseElements(char* text, Vector* vector, char** error) {
     if (separator == '\0') return FormatError(error, "the text of a vector must end with ']'");
     *text++ = '\0';
     double value = 0;
-    if (sqlite3AtoF(number, &value) <= 0) {
+    if (!ParseElement(number, &value)) {
       return FormatError(error, "element %u of a vector is not a number: '%.*s'",
                          vector->dimension_count, kMaxQuotedBytes, number);
     }
@@ -240,12 +240,13 @@ static uint32_t CountDifferentBits(const uint8_t* left, const uint8_t* right, ui
 }
 
 int MeasureDistance(const Vector* left, const Vector* right, enum VectorMetric metric,
-                    float* distance, char** error) {
+                    float max_distance, float* distance, char** error) {
   const uint32_t count = left->dimension_count;
   const int code = CheckVectorShape(right, left->type, count, error);
   if (code != SQLITE_OK) return code;
   if (left->type != kBitVector) {
-    *distance = NativeComputeDistance(left->type, metric, left->data, right->data, count);
+    *distance =
+        NativeComputeDistance(left->type, metric, left->data, right->data, count, max_distance);
     return SQLITE_OK;
   }
   if (metric != kCosineMetric) return FormatError(error, "FLOAT1BIT vectors have no L2 distance");

@@ -16,10 +16,17 @@ typedef struct {
 
 // A native import. `type` is not kBitVector.
 float NativeComputeDistance(enum VectorType type, enum VectorMetric metric, const void* left,
-                            const void* right, uint32_t dimension_count);
+                            const void* right, uint32_t dimension_count, float max_distance);
 
 // Each function with `error` returns a SQLite result code, and allocates a message for
 // SQLITE_ERROR.
+
+// vector_decimals.c
+
+// Returns false unless all of `text` is a number, apart from spaces around it.
+bool ParseElement(const char* text, double* value);
+// Rounds to the 6 significant digits that "%g" prints.
+double RoundToPrintedDigits(double element);
 
 // vector_values.c
 
@@ -33,9 +40,10 @@ uint8_t* EncodeVector(const Vector* source, enum VectorType type, uint32_t* size
 // Fails unless `vector` has that type and dimension count.
 int CheckVectorShape(const Vector* vector, enum VectorType type, uint32_t dimension_count,
                      char** error);
-// `distance` is NaN if it is undefined, as the cosine distance of a zero vector is.
+// `distance` is NaN if it is undefined, as the cosine distance of a zero vector is. It can be
+// infinity in place of a result above `max_distance`.
 int MeasureDistance(const Vector* left, const Vector* right, enum VectorMetric metric,
-                    float* distance, char** error);
+                    float max_distance, float* distance, char** error);
 
 // vector_index.c
 

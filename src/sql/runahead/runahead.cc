@@ -32,6 +32,9 @@ constexpr Duration kSteadyStateArrivalDelay = 15ms;
 // reads, and twice as much after each pass that did not pay.
 constexpr size_t kMinDiskPassPageCount = 4;
 constexpr size_t kMaxDiskReadsPerPass = 64;
+// A pass during the load of the schema parses it up to twice more, which takes longer than reading
+// its pages serially. So only one in this many of those reads counts (journal/wake-limits.md).
+constexpr size_t kSchemaReadsPerDiskRead = 8;
 // A slower batch is left to the passes that follow its arrivals.
 constexpr Duration kMaxDiskBatchWait = 4ms;
 // More misses than a lookup has always start a pass.
@@ -368,6 +371,9 @@ void Runahead::HandleDiskRead(PageNumber page_number, const Snapshot& snapshot, 
                               Duration wait_time, ReadContext& context) {
   context.wait_time += wait_time;
   disk_reads_.wait_time += wait_time;
+  if (host_.GetInstance().GetSharedState().is_schema_loaded == 0 &&
+      ++disk_reads_.schema_read_count % kSchemaReadsPerDiskRead != 0)
+    return;
   // The statement's first pass follows what its earlier executions have shown.
   MissProfile* const profile = statement_.has_run_disk_pass ? nullptr : statement_.profile;
   const size_t interval = kMinDiskPassPageCount << disk_reads_.failed_pass_count;

@@ -56,6 +56,7 @@ class Runahead {
   // The program's serial reads of the disk cache since its last pass.
   struct DiskReads {
     size_t count = 0;
+    size_t schema_read_count = 0;
     Duration wait_time{};
     // Consecutive passes that found too few pages.
     size_t failed_pass_count = 0;

@@ -51,7 +51,8 @@ struct CacheSummary {
   }
 
   void AddStorageId(StorageId id) {
-    if (id != StorageId() && id != database_id && std::ranges::count(storage_ids, id) == 0)
+    if (id != StorageId() && id != GetInitialStorageId(database_id) &&
+        std::ranges::count(storage_ids, id) == 0)
       storage_ids.push_back(id);
   }
 

@@ -65,7 +65,7 @@ void CachedDatabase::BeginVisit(std::string name, DatabaseCachePolicy policy, Ob
                                 std::shared_ptr<BlockSource> block_source) {
   const bool is_pinned = policy == DatabaseCachePolicy::kAlways;
   std::vector<std::shared_ptr<CachedDatabase>> sources;
-  absl::flat_hash_set<StorageId> storage_ids = {database_id_};
+  absl::flat_hash_set<StorageId> storage_ids = {GetInitialStorageId(database_id_)};
   for (const LayerInfo& layer : snapshot->layers) {
     if (!storage_ids.insert(layer.id.database_id).second) continue;
     if (auto source = FindSource(layer.id.database_id, is_pinned)) sources.push_back(source);
@@ -136,14 +136,17 @@ bool CachedDatabase::LoadHeader(TimePoint deadline) {
 
 std::shared_ptr<CachedDatabase> CachedDatabase::FindSource(StorageId storage_id,
                                                            bool is_pinned) const {
-  const std::optional<CacheSummary> source = cache_->FindSummary(storage_id);
-  return source && (is_pinned || source->is_pinned) ? cache_->FindDatabase(storage_id) : nullptr;
+  const std::optional<CacheSummary> source =
+      cache_->FindSummary(GetUnrelocatedDatabaseId(storage_id));
+  return source && (is_pinned || source->is_pinned)
+             ? cache_->FindDatabase(GetUnrelocatedDatabaseId(storage_id))
+             : nullptr;
 }
 
 std::shared_ptr<CachedDatabase> CachedDatabase::FindHolder(const CachedObjectInfo& layer) {
   const std::lock_guard lock(mutex_);
   for (const std::shared_ptr<CachedDatabase>& source : sources_) {
-    if (source->GetId() == layer.storage_id &&
+    if (GetInitialStorageId(source->GetId()) == layer.storage_id &&
         source->file_.ContainsRange(layer.fingerprint, {0, layer.size_bytes})) {
       return source;
     }
@@ -156,8 +159,9 @@ std::shared_ptr<CachedDatabase> CachedDatabase::LoadHolder(const CachedObjectInf
   RecordActivity();
   if (!WaitUntilLoaded()) return nullptr;
   std::unique_lock lock(mutex_);
-  if (layer.storage_id != database_id_ &&
-      std::ranges::count(sources_, layer.storage_id, &CachedDatabase::GetId) == 0) {
+  if (layer.storage_id != GetInitialStorageId(database_id_) &&
+      std::ranges::count(sources_, GetUnrelocatedDatabaseId(layer.storage_id),
+                         &CachedDatabase::GetId) == 0) {
     const bool is_pinned = summary_.is_pinned;
     lock.unlock();
     std::shared_ptr<CachedDatabase> source = FindSource(layer.storage_id, is_pinned);

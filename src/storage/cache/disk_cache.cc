@@ -247,7 +247,8 @@ Status DiskCache::PurgeDatabase(DatabaseId database_id, TimePoint deadline) {
   {
     const std::lock_guard lock(mutex_);
     for (const auto& [id, entry] : catalog_.GetEntries()) {
-      if (std::ranges::count(entry.summary.storage_ids, database_id) > 0) fork_ids.push_back(id);
+      if (std::ranges::count(entry.summary.storage_ids, GetInitialStorageId(database_id)) > 0)
+        fork_ids.push_back(id);
     }
   }
   std::ranges::sort(fork_ids);

@@ -44,6 +44,9 @@ constexpr size_t kMaxChainBytes = 8 * kMiB;
 // A longer list is a scan, which often reads no overflow page.
 constexpr size_t kMaxLookupRequestCount = 1024;
 
+// A round of this many requests would lose more time in other workers' queues than it saves its
+// own.
+constexpr size_t kMaxUnspreadRequestCount = 4;
 constexpr size_t kWideRoundRequestCount = 16;
 // More requests than this are a burst, which is limited by its worker's CPU. It postpones its
 // hedges by its CPU time (journal/wake-storm.md).
@@ -375,10 +378,9 @@ void FetchQueue::StartFetch(const FetchRef& fetch) {
   lane.running_bytes += fetch->range.size;
   if (!fetch->is_limited_by_reader) lane.unclaimed_bytes += fetch->range.size;
   const bool is_burst = pending_count > kBurstRequestCount || fetch->is_part_of_scan;
-  // A narrow round would lose more time in another worker's queue than it saves this one.
   const size_t worker_index = is_burst ? SelectBurstWorker(fetch->reader_worker_index)
-                              : context.is_in_wide_round && !reader_.IsLocal()
-                                  ? SelectLessLoadedWorker()
+                              : pending_count > kMaxUnspreadRequestCount && !reader_.IsLocal()
+                                  ? SelectParallelTaskWorker()
                                   : GetRuntime().GetWorkerIndex();
   const auto spawn_fiber = [&] {
     GetRuntime().SpawnFiber(

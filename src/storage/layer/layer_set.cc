@@ -134,6 +134,11 @@ Result<DecodedPage> LayerSet::ReadPage(PageNumber page_number, ReadContext& cont
     if (DecodedPage page = state_->GetCache().TakeDecodedPage(fingerprint, page_number); page.image)
       return page;
     queue.ReadLocalBlock(*request, context);
+    if (context.is_local_only && !request->block) {
+      request->block = state_->GetCache().FindBlock(fingerprint, request->block_number);
+      if (!request->block)
+        return MakeError(ErrorCode::kTimeout, "page {} is not on this node", page_number);
+    }
     const uint32_t request_count = context.request_count;
     queue.RequestBlocks({&*request, 1}, CachePolicy::kFill, context);
     context.has_unrequested_miss |= context.request_count > request_count;

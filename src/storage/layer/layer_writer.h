@@ -12,7 +12,7 @@ namespace wakedb {
 class LayerWriter {
  public:
   struct Parameters {
-    DatabaseId database_id;
+    StorageId database_id;
     Epoch epoch = 0;
     Lsn lsn = 0;
     uint32_t page_size = 0;

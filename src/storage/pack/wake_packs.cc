@@ -120,7 +120,7 @@ void WakePacks::StartFetch(PackKind kind) {
     if (!SkipFetch(kind)) std::ignore = FetchPack(kind, {GetTime() + kFetchTimeout});
     FinishFetch();
   };
-  GetRuntime().SpawnFiber(SelectLessLoadedWorker(), std::move(task), current_work_tag);
+  GetRuntime().SpawnFiber(SelectParallelTaskWorker(), std::move(task), current_work_tag);
 }
 
 bool WakePacks::SkipFetch(PackKind kind) {

@@ -1,6 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Random, waitUntil } from "../support.js";
-import { type Cluster, queryAdminApi } from "./cluster.js";
+import { type Cluster, getRegion, queryAdminApi } from "./cluster.js";
 import type { TrafficFilter } from "./network.js";
 import type { ServerProcess } from "./server-process.js";
 
@@ -54,6 +54,7 @@ export class FaultDriver {
       this.staleTargets.add(target);
       return;
     }
+    if (this.takeoverCount === 0) this.ensureEligibleSuccessor(node);
     const hasNewOwner = async () => ((await this.findOwner(database, peers)) ?? node) !== node;
     if (!(await waitUntil(hasNewOwner, TAKEOVER_TIMEOUT_MS))) return;
     this.takeoverCount++;
@@ -74,6 +75,16 @@ export class FaultDriver {
       this.logEvent(`end ${name}`);
       if (this.takeoverCount > 0 || !this.staleTargets.has(target)) return;
     }
+  }
+
+  /** `clock-jump` leaves its offsets, and a node whose clock is ahead owns no database. */
+  private ensureEligibleSuccessor(owner: ServerProcess): void {
+    const storeOffset = this.cluster.store.clockOffsetSeconds;
+    const successors = this.cluster.nodes.filter(
+      (node) => node !== owner && getRegion(node.name) === getRegion(owner.name),
+    );
+    if (successors.every(({ clockOffsetSeconds }) => clockOffsetSeconds > storeOffset))
+      successors[0]?.setClockOffset(storeOffset);
   }
 
   private async selectTarget(): Promise<Target> {

@@ -69,7 +69,7 @@ Status RestoreWorkload::RunStatements(const std::string& node_id, std::optional<
 void RestoreWorkload::RunRestore(const std::string& node_id) {
   if (!last_token_) return;
   CommitToken target = *last_token_;
-  target.lsn -= std::min<Lsn>(target.lsn, GenerateRandom() % DrawValue({3, 30}));
+  target.lsn -= std::min<uint64_t>(target.lsn, GenerateRandom() % DrawValue({3, 30}));
   const SentRequest request{name_};
   ++max_commit_count_;
   const auto report = workload_.cluster.CallAdministration(

@@ -1,5 +1,5 @@
 // Usage: store_experiments get-hedging | put-hedging | throttling | congestion | partitions |
-// few-objects | overhead
+// few-objects | shared-bucket | overhead
 
 #include <fmt/ranges.h>
 
@@ -9,7 +9,7 @@
 #include "runtime/real/real_runtime.h"
 #include "runtime/sync.h"
 #include "store/s3_signer.h"
-#include "tests/store/fleet_workload.h"
+#include "tests/store/shared_bucket_workload.h"
 #include "tests/support/forwarding_store.h"
 
 namespace wakedb {
@@ -193,6 +193,31 @@ class InstantStore final : public ForwardingStore {
   }
 };
 
+void MeasureSharedBucket() {
+  fmt::print(
+      "| Link | Replicas | Seconds | Commit | Failed | Wake | Failed | Replica reads served | "
+      "Takeovers |\n");
+  std::vector<SharedBucketWorkload> workloads;
+  for (const bool is_fair : {false, true}) {
+    for (const size_t replica_count : {800, 3200})
+      workloads.push_back(
+          {.is_link_fair = is_fair, .replica_count = replica_count, .duration = 60s});
+  }
+  PrintRows(workloads, [](const SharedBucketWorkload& workload) {
+    std::string rows;
+    Duration end_time{};
+    for (const SharedBucketPeriod& period : RunSharedBucketWorkload(workload)) {
+      rows += fmt::format("| {} | {} | {} | {} | {} | {} | {} | {} | {} |\n",
+                          workload.is_link_fair ? "Fair" : "FIFO", workload.replica_count,
+                          ToSeconds(end_time += kSharedBucketPeriod), FormatLatency(period.commits),
+                          period.commits.failure_count, FormatLatency(period.wakes),
+                          period.wakes.failure_count, period.replica_reads.successes.size(),
+                          period.takeover_count);
+    }
+    return rows;
+  });
+}
+
 void MeasureOverhead() {
   constexpr size_t kCallCount = 200000;
   for (const size_t worker_count : {1, 2, 4, 8}) {
@@ -232,14 +257,15 @@ void MeasureOverhead() {
 
 int main(int argc, char** argv) {
   const std::map<std::string, void (*)()> experiments = {
-      {"get-hedging", wakedb::CompareGetHedging},  {"put-hedging", wakedb::ComparePutHedging},
-      {"throttling", wakedb::MeasureThrottling},   {"congestion", wakedb::MeasureCongestion},
-      {"partitions", wakedb::MeasureHotPartition}, {"few-objects", wakedb::MeasureFewObjects},
-      {"overhead", wakedb::MeasureOverhead}};
+      {"get-hedging", wakedb::CompareGetHedging},     {"put-hedging", wakedb::ComparePutHedging},
+      {"throttling", wakedb::MeasureThrottling},      {"congestion", wakedb::MeasureCongestion},
+      {"partitions", wakedb::MeasureHotPartition},    {"few-objects", wakedb::MeasureFewObjects},
+      {"shared-bucket", wakedb::MeasureSharedBucket}, {"overhead", wakedb::MeasureOverhead}};
   if (argc != 2 || !experiments.contains(argv[1])) {
     fmt::print(stderr,
                "usage: store_experiments "
-               "get-hedging|put-hedging|throttling|congestion|partitions|few-objects|overhead\n");
+               "get-hedging|put-hedging|throttling|congestion|partitions|few-objects|"
+               "shared-bucket|overhead\n");
     return 2;
   }
   experiments.at(argv[1])();

@@ -1,5 +1,6 @@
-// A fork that is deleted while its source is restricted can be undeleted with a wider list of regions, although it
-// shares the source's layers. CONTROL=1 keeps the fork, so that the restriction is refused.
+// A fork that is deleted while its source is restricted could be undeleted with a wider list of regions, although it
+// shared the source's layers. CONTROL=1 keeps the fork.
+// Bug id: settings-01.
 import { IS_CONTROL, reportVerdict } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 import { createItemDatabase } from "../support/purge_support.js";

@@ -1,0 +1,92 @@
+#include "store/load_shedder.h"
+
+#include <ranges>
+
+#include "tests/store/shared_bucket_workload.h"
+#include "tests/store/store_test_support.h"
+
+namespace wakedb {
+namespace {
+
+class LoadShedderTest : public testing::Test {
+ protected:
+  void RecordSamples(size_t count, const LoadShedder::Sample& sample) {
+    for (size_t index = 0; index < count; ++index, SleepFor(10ms)) shedder_.RecordSample(sample);
+  }
+
+  size_t CountGrantedAttempts(Duration duration) {
+    size_t count = 0;
+    for (const TimePoint deadline = GetTime() + duration;
+         shedder_.WaitToChargeAttempt(0, deadline) && GetTime() < deadline;)
+      ++count;
+    return count;
+  }
+
+  LoadShedder shedder_{{.doubling_time = 2s, .target_delay = 400ms, .max_waiter_count = 100}};
+};
+
+TEST_F(LoadShedderTest, DistanceStallsAndLargeBodiesAreNoOverload) {
+  RunSimulation(1, [&](Simulation&) {
+    for (int index = 0; index < 20; ++index) {
+      RecordSamples(50, {300ms});
+      RecordSamples(1, {.latency = 1s, .is_answered = false});
+      RecordSamples(50, {2s, 320ms, kMiB});
+      ASSERT_FALSE(shedder_.IsShedding());
+    }
+  });
+}
+
+TEST_F(LoadShedderTest, RateFallsWithTheDelayAndReturnsWithoutSamples) {
+  RunSimulation(1, [&](Simulation&) {
+    RecordSamples(100, {20ms});
+    RecordSamples(200, {400ms});
+    EXPECT_NEAR(CountGrantedAttempts(1s), 50, 15);
+    RecordSamples(200, {800ms});
+    EXPECT_NEAR(CountGrantedAttempts(1s), 10, 3);
+    SleepFor(18s);
+    EXPECT_FALSE(shedder_.IsShedding());
+  });
+}
+
+TEST_F(LoadShedderTest, LastingLatencyBecomesTheBaseline) {
+  RunSimulation(1, [&](Simulation&) {
+    RecordSamples(100, {20ms});
+    RecordSamples(6000, {800ms});
+    EXPECT_TRUE(shedder_.IsShedding());
+    RecordSamples(60'000, {800ms});
+    EXPECT_FALSE(shedder_.IsShedding());
+  });
+}
+
+// A quarter of the fleet and of the link of `store_experiments shared-bucket`.
+class SharedBucketTest : public testing::TestWithParam<bool> {
+ protected:
+  static std::vector<SharedBucketPeriod> RunFleet(size_t replica_count, Duration duration) {
+    return RunSharedBucketWorkload({.link_bytes_per_second = 25e6,
+                                    .is_link_fair = GetParam(),
+                                    .local_node_count = 3,
+                                    .remote_node_count = 30,
+                                    .replica_count = replica_count,
+                                    .duration = duration});
+  }
+};
+
+TEST_P(SharedBucketTest, RecoversAfterAllReplicasRestart) {
+  const SharedBucketPeriod period = RunFleet(200, 80s).back();
+  EXPECT_EQ(period.commits.failure_count + period.wakes.failure_count, 0);
+  EXPECT_LT(period.commits.GetQuantileMs(0.5), 55);  // C1
+  // Of 2,000.
+  EXPECT_GT(period.replica_reads.successes.size(), 1700);
+}
+
+TEST_P(SharedBucketTest, LocalRegionServesWhileReplicasNeedTwiceTheLink) {
+  for (const SharedBucketPeriod& period : RunFleet(800, 30s) | std::views::drop(1)) {
+    EXPECT_EQ(period.commits.failure_count + period.wakes.failure_count, 0);
+    EXPECT_LT(period.commits.GetQuantileMs(0.5), 200);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(FifoAndFair, SharedBucketTest, testing::Bool());
+
+}  // namespace
+}  // namespace wakedb
