@@ -11,9 +11,10 @@ enum class FormatLevel : uint8_t {
   kV2 = 2,  // Release 0.2.0.
   kV3 = 3,  // Release 0.3.0.
   kV4 = 4,  // Release 0.4.0.
+  kV5 = 5,  // Release 0.5.0.
   // The lowest level of a node that can share a cluster with this release.
   kOldestPeer = kV3,
-  kNewest = kV4,
+  kNewest = kV5,
 };
 
 }  // namespace wakedb

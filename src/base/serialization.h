@@ -14,7 +14,7 @@
 // written in a trailer after the outermost value, in depth-first order. The trailer is omitted if
 // all of them have their defaults, which gives the encoding of level 1.
 //
-// Each later level (WAKEDB_FIELDS_V3, WAKEDB_FIELDS_V4) adds a trailer, which is omitted likewise
+// Each later level (WAKEDB_FIELDS_V3 and above) adds a trailer, which is omitted likewise
 // and otherwise requires the earlier ones. It has one string for each struct: the encoding of its
 // fields of that level, with their own trailers up to that level, or an empty string for the
 // defaults.
@@ -42,6 +42,7 @@
 #define WAKEDB_FIELDS_V2(...) WAKEDB_ADDED_FIELDS(::wakedb::FormatLevel::kV2, __VA_ARGS__)
 #define WAKEDB_FIELDS_V3(...) WAKEDB_ADDED_FIELDS(::wakedb::FormatLevel::kV3, __VA_ARGS__)
 #define WAKEDB_FIELDS_V4(...) WAKEDB_ADDED_FIELDS(::wakedb::FormatLevel::kV4, __VA_ARGS__)
+#define WAKEDB_FIELDS_V5(...) WAKEDB_ADDED_FIELDS(::wakedb::FormatLevel::kV5, __VA_ARGS__)
 
 namespace wakedb {
 

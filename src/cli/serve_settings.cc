@@ -46,7 +46,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("slow_query_threshold", database.slow_query_threshold, "A SQL request that takes this long is logged. 0 logs none.", kAllowZero),
     BindSetting("drain_delay", node.drain_delay, "Least time between failing /readyz and closing the listener.", kAllowZero),
     BindSetting("drain_timeout", node.drain_timeout, "Limit on the rest of a graceful shutdown."),
-    BindSetting("max_format_level", node.max_format_level, "Highest format level that the cluster may use. 3 keeps a rollback to 0.3.0 possible."),
+    BindSetting("max_format_level", node.max_format_level, "Highest format level that the cluster may use. 4 keeps a rollback to 0.4.0 possible."),
     BindSetting("jwt_public_key_file", config.public_key_files, "Files of Ed25519 public keys that verify tokens."),
     BindSetting("cluster_secret_file", config.cluster_secret_file, "File of the secret that all nodes share."),
     BindSecretSetting("cluster_secret", node.peers.cluster_secret, "The secret itself, for use as an environment variable."),
