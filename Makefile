@@ -8,7 +8,7 @@ export CCACHE_BASEDIR = $(CURDIR)
 export CCACHE_NOHASHDIR = 1
 
 .PHONY: build configure optimize run tarball package typescript ctest test releases test-slow \
-  sanitize test-frameworks guest-header lint
+  test-manual sanitize test-frameworks guest-header lint
 
 build: configure
 	cmake --build build/$(PRESET) -j $(JOBS) --target wakedb
@@ -64,6 +64,10 @@ releases: configure
 
 test-slow: build typescript releases
 	npm run test:slow
+
+# Not in .ci/run, because these scripts need an idle machine. JOBS=1 runs them one at a time.
+test-manual: build typescript releases
+	SUITE=manual JOBS=1 node --test --test-reporter=spec tests/regressions/slow.test.js
 
 # Not in .ci/run, because the installation takes about 100 s and 1 GB.
 test-frameworks: build typescript tests/frameworks/node_modules/.package-lock.json

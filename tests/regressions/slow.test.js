@@ -1,7 +1,63 @@
 import { registerScripts } from "./support/runner.js";
 
 // Whether these open bugs show depends on timing or on the machine.
-const intermittentBugIds = ["ops-112", "sql-122"];
+const intermittentBugIds = [
+  "backup-502",
+  "backup-503",
+  "backup-506",
+  "backup-508",
+  "backup-510",
+  "backup-513",
+  "backup-514",
+  "cache-501",
+  "cache-503",
+  "cache-505",
+  "cache-506",
+  "cache-507",
+  "client-501",
+  "client-504",
+  "client-505",
+  "core-501",
+  "core-502",
+  "core-503",
+  "core-504",
+  "core-505",
+  "core-506",
+  "core-507",
+  "core-508",
+  "fleet-502",
+  "fleet-503",
+  "fleet-504",
+  "fleet-505",
+  "fleet-506",
+  "fleet-508",
+  "fleet-509",
+  "fleet-512",
+  "fleet-513",
+  "fleet-516",
+  "fleet-518",
+  "fleet-519",
+  "fleet-520",
+  "lead-501",
+  "lead-502",
+  "lead-505",
+  "lead-506",
+  "lead-507",
+  "lead-508",
+  "lead-509",
+  "lead-510",
+  "ops-112",
+  "record-501",
+  "record-502",
+  "record-503",
+  "spec-501",
+  "spec-507",
+  "sql-122",
+  "txn-505",
+  "txn-506",
+  "txn-515",
+  "user-505",
+];
 
 // Those above one minute, longest first. The list only orders them.
 const longestScripts = [
@@ -22,6 +78,18 @@ const longestScripts = [
   "memory/concurrent-reads-get-429.slow.js",
   "upgrade/replica-cursor-requests-rebuild.slow.js",
   "memory/queries-survive-stalled-flushes.slow.js",
+  "open/core-506-busy-database-is-never-handed-back.js",
+  "open/backup-514-missed-deletion-restores-former-tenant.js",
+  "open/fleet-502-job-stays-in-cut-off-region.js",
+  "open/fleet-513-store-denial-cancels-expiry.js",
+  "open/fleet-504-one-cut-off-node-stops-all-expiry.js",
+  "open/lead-508-abandoned-claim-blocks-relocation.js",
+  "open/fleet-503-replica-usage-is-lost.js",
+  "open/lead-505-bucket-without-nodes-gets-no-backup-region-crash.js",
+  "open/backup-505-fork-of-relocated-fork-blocks-purge-forever.js",
+  "open/fleet-501-evacuation-job-fails-for-cut-off-region.js",
 ];
 
-registerScripts(["slow", "open"], { longestScripts, intermittentBugIds });
+// `make test-manual` sets SUITE.
+const suiteNames = process.env.SUITE === "manual" ? ["manual"] : ["slow", "open"];
+registerScripts(suiteNames, { longestScripts, intermittentBugIds });

@@ -17,6 +17,7 @@ const resolveProgram = (variableName, defaultPath) =>
   path.resolve(process.env[variableName] ?? path.join(PROJECT_DIRECTORY, defaultPath));
 export const WAKEDB = resolveProgram("WAKEDB", "build/release/wakedb");
 export const MINIO = resolveProgram("MINIO", ".deps/conda/bin/minio");
+export const HAPROXY = resolveProgram("HAPROXY", ".deps/haproxy/usr/sbin/haproxy");
 /** The binary that scripts/build-releases has built. */
 export const getReleasePath = (version) =>
   path.join(PROJECT_DIRECTORY, `build/releases/${version}/build/release/wakedb`);

@@ -32,11 +32,12 @@ export function runScript(...args) {
 }
 
 function getSuiteName(directoryName, fileName) {
+  if (fileName.endsWith(".manual.js")) return "manual";
   if (directoryName === "open") return "open";
   return fileName.endsWith(".slow.js") ? "slow" : "quick";
 }
 
-/** Returns the paths, relative to ROOT_DIRECTORY, of the suite "quick", "slow" or "open". */
+/** Returns the paths, relative to ROOT_DIRECTORY, of the suite "quick", "slow", "open" or "manual". */
 function listScripts(suiteName) {
   return readdirSync(ROOT_DIRECTORY, { withFileTypes: true })
     .filter((entry) => entry.isDirectory() && entry.name !== "support")
