@@ -42,7 +42,6 @@ const intermittentBugIds = [
   "lead-502",
   "lead-505",
   "lead-506",
-  "lead-507",
   "lead-508",
   "lead-509",
   "lead-510",

@@ -1,5 +1,6 @@
 // A database is moved to eu while that region has no node, so us serves it as a substitute. Then eu returns, and
 // the substitute releases it. CONTROL=1 starts the node of eu before the move.
+// Bug id: simulation-01.
 import {
   IS_CONTROL,
   reportVerdict,
