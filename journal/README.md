@@ -111,6 +111,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Warm SQL beside local SQLite](warm-sql.md)
 - [Transactions that SQLite rolls back by itself](aborted-transactions.md)
 - [Migrations that deleted child rows](schema-migrations.md)
+- [One implementation of a migration](one-migration-implementation.md)
 - [Checking an imported schema](import-schema-check.md)
 
 ## Clients and streams

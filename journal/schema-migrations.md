@@ -13,7 +13,7 @@ follows `BEGIN`. Dialect `turso` sends `ALTER COLUMN ... TO` instead, which was 
 |---|---|
 | Foreign keys off by default | Applications that rely on enforcement would silently lose it. |
 | Carry the PRAGMA to other streams | It would turn off enforcement for unrelated requests. |
-| Drop without running the actions | The migration would succeed, but a real drop would silently leave orphans. |
+| Drop without running the actions | The migration would succeed, but a real drop would silently leave orphans. Later chosen where a current copy shows that it is [a rebuild](bugs/user-503-payload-migration-cannot-be-applied.md). |
 | Run it, and roll back if `total_changes()` grew | The count does not say which table changed, and the refusal would cost the whole cascade. |
 | Look for an affected row first | Chosen: one `LIMIT 1` query for each foreign key with an action. |
 

@@ -7,6 +7,7 @@
 #include "cli/database_flags.h"
 #include "http/url.h"
 #include "runtime/runtime.h"
+#include "sql/migration/migration_script.h"
 
 namespace wakedb {
 namespace {
@@ -102,6 +103,16 @@ Status CancelJob(NodeClient& client, const JobOptions& options) {
   return PrintJob(job, options);
 }
 
+// Returns the unchanged text. The nodes read it too, but do not know that it comes from a file.
+Result<std::string> ReadMigrationFile(const std::string& path) {
+  std::ifstream file(path);
+  std::string sql(std::istreambuf_iterator<char>(file), {});
+  if (!file) return MakeError(ErrorCode::kInvalidArgument, "cannot read {}", path);
+  RETURN_IF_ERROR(ReadMigrationScript(sql, ScriptSource::kStream,
+                                      [](const ScriptStatement&) { return Status(); }));
+  return sql;
+}
+
 Status StartJob(NodeClient& client, const std::string& kind, const JobOptions& options) {
   if ((kind == "delete" || kind == "purge") && !options.is_dry_run && !options.is_confirmed) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -113,9 +124,7 @@ Status StartJob(NodeClient& client, const std::string& kind, const JobOptions& o
                {"concurrency", options.concurrency}};
   if (kind == "patch") body["settings"] = options.settings;
   if (kind == "migrate") {
-    std::ifstream file(options.file_path);
-    const std::string sql(std::istreambuf_iterator<char>(file), {});
-    if (!file) return MakeError(ErrorCode::kInvalidArgument, "cannot read {}", options.file_path);
+    ASSIGN_OR_RETURN(const std::string sql, ReadMigrationFile(options.file_path));
     body["migration"] = {{"name", options.migration_name}, {"sql", sql}};
   }
   ASSIGN_OR_RETURN(const Json job, client.SendJson("POST", "/admin/v1/jobs", body));

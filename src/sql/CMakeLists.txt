@@ -1,1 +1,1 @@
-add_wakedb_library(sql wakedb_sandbox wakedb_storage sqlite)
+add_wakedb_library(sql wakedb_sandbox wakedb_storage simdjson::simdjson sqlite)

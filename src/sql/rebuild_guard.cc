@@ -3,8 +3,11 @@
 #include "sql/tokenizer.h"
 
 namespace wakedb {
+namespace {
 
-SqlStatus CheckRebuildCopyIsCurrent(Instance& instance, const DroppedTable& table) {
+// Whether the two tables differ in the rows of their common columns. False if they have none.
+SqlResult<bool> HasOutdatedCopy(Instance& instance, const DroppedTable& table,
+                                const std::string& copy_name) {
   // If the type has changed, both values get the affinity of the new one.
   static constexpr char kColumnsSql[] = R"sql(
       SELECT group_concat(printf('%s COLLATE BINARY AS c%d', value, id)), group_concat('c' || id)
@@ -25,21 +28,54 @@ SqlStatus CheckRebuildCopyIsCurrent(Instance& instance, const DroppedTable& tabl
   static constexpr char kDifferenceSql[] = R"sql(
       SELECT 1 FROM (SELECT {0}, 1 AS sign FROM main.{2} UNION ALL SELECT {0}, -1 FROM main.{3})
       GROUP BY {1} HAVING sum(sign) != 0 LIMIT 1)sql";
-  if (table.schema != "main") return {};
-  const std::string copy_name = "__new_" + table.name;
   ASSIGN_OR_RETURN(const TextRows columns,
                    QueryRows(instance, kColumnsSql, {table.name, copy_name, kNumericSql}));
-  if (columns.empty() || columns[0][0].empty()) return {};
+  if (columns.empty() || columns[0][0].empty()) return false;
   ASSIGN_OR_RETURN(
       const TextRows differences,
       QueryRows(instance, fmt::format(kDifferenceSql, columns[0][0], columns[0][1],
                                       QuoteIdentifier(table.name), QuoteIdentifier(copy_name))));
-  if (differences.empty()) return {};
-  return MakeSqlError(
-      "SQLITE_CONSTRAINT",
-      "DROP TABLE {0} would lose the writes that its copy {1} lacks. Run DROP TABLE {1}, and "
-      "rebuild the table in one transaction, as drizzle-kit's dialect \"turso\" does",
-      table.name, copy_name);
+  return !differences.empty();
+}
+
+// Whether foreign keys reference the table, and only columns that the copy has too.
+SqlResult<bool> HasParentKeysInCopy(Instance& instance, const DroppedTable& table,
+                                    const std::string& copy_name) {
+  static constexpr char kSql[] = R"sql(
+      SELECT 1 WHERE EXISTS (SELECT 1 FROM pragma_table_info(?2, 'main')) AND (
+        SELECT min(EXISTS (
+          SELECT 1 FROM pragma_table_info(?1, 'main') original, pragma_table_info(?2, 'main') copy
+          WHERE original.name = copy.name COLLATE NOCASE AND iif(key."to" ISNULL,
+            original.pk = key.seq + 1 AND copy.pk = original.pk, key."to" = copy.name COLLATE NOCASE)))
+        FROM main.sqlite_master child, pragma_foreign_key_list(child.name, 'main') key
+        WHERE child.type = 'table' AND key."table" = ?1 COLLATE NOCASE))sql";
+  ASSIGN_OR_RETURN(const TextRows rows, QueryRows(instance, kSql, {table.name, copy_name}));
+  return !rows.empty();
+}
+
+}  // namespace
+
+SqlResult<DropMode> SelectDropMode(Instance& instance, const DroppedTable& table,
+                                   DropConditions conditions) {
+  const std::string copy_name = "__new_" + table.name;
+  bool has_parent_keys = false;
+  bool is_outdated = false;
+  if (table.schema == "main" && conditions.enforces_foreign_keys) {
+    ASSIGN_OR_RETURN(has_parent_keys, HasParentKeysInCopy(instance, table, copy_name));
+  }
+  if (table.schema == "main" && (has_parent_keys || conditions.requires_current_copy)) {
+    ASSIGN_OR_RETURN(is_outdated, HasOutdatedCopy(instance, table, copy_name));
+  }
+  if (is_outdated && conditions.requires_current_copy) {
+    return MakeSqlError(
+        "SQLITE_CONSTRAINT",
+        "DROP TABLE {0} would lose the writes that its copy {1} lacks. Run DROP TABLE {1}, and "
+        "rebuild the table in one transaction, as drizzle-kit's dialect \"turso\" does",
+        table.name, copy_name);
+  }
+  if (has_parent_keys && !is_outdated) return DropMode::kWithoutForeignKeys;
+  if (conditions.enforces_foreign_keys) RETURN_IF_ERROR(CheckDropKeepsOtherTables(instance, table));
+  return DropMode::kDefault;
 }
 
 }  // namespace wakedb

@@ -1,12 +1,29 @@
 #pragma once
 
+// Drizzle's tools, which Payload uses too, rebuild a table NAME by copying it into `__new_NAME`,
+// dropping it, and renaming the copy. They can send each statement, and the PRAGMA that turns
+// foreign keys off, on its own stream (journal/schema-migrations.md).
+
 #include "sql/drop_table_guard.h"
 
 namespace wakedb {
 
-// With the dialect sqlite, `drizzle-kit push` copies a table into `__new_NAME` and drops it on
-// another stream, without a transaction. For a DROP TABLE in autocommit mode whose session has
-// changed no row: fails if that copy exists and has other rows (journal/schema-migrations.md).
-SqlStatus CheckRebuildCopyIsCurrent(Instance& instance, const DroppedTable& table);
+struct DropConditions {
+  bool enforces_foreign_keys = true;
+  // The statement runs in autocommit mode, and its session has changed no row. So that session has
+  // not made a copy that differs on purpose.
+  bool requires_current_copy = false;
+};
+
+enum class DropMode : uint8_t {
+  kDefault,
+  // The copy has every row and parent key of the table, and will take its name.
+  kWithoutForeignKeys,
+};
+
+// Decides how a DROP TABLE runs. Fails if it would lose writes that the copy lacks, or if
+// CheckDropKeepsOtherTables() applies and fails.
+SqlResult<DropMode> SelectDropMode(Instance& instance, const DroppedTable& table,
+                                   DropConditions conditions);
 
 }  // namespace wakedb

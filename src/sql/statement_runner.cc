@@ -2,6 +2,7 @@
 
 #include "runtime/runtime.h"
 #include "sql/argument_order_guard.h"
+#include "sql/migration/migration_history.h"
 #include "sql/rebuild_guard.h"
 #include "sql/stale_indexes.h"
 #include "sql/statement_values.h"
@@ -415,14 +416,19 @@ SqlStatus StatementRunner::ExecuteStatement(PreparedStatement& prepared, Stateme
   if (GetStep().kind == Step::Kind::kExecute) {
     RETURN_IF_ERROR(CheckArgumentOrderIsKnown(statement, program_));
     ASSIGN_OR_RETURN(arguments, BindArguments(statement, GetStep()));
+  } else if (statement.parameter_count > 0) {
+    // A sequence has no arguments, so this fails except under EXPLAIN.
+    ASSIGN_OR_RETURN(arguments, BindArguments(statement, GetStep()));
   }
   if (kind != StatementKind::kExplain) RETURN_IF_ERROR(ApplyInterceptedPragma());
+  DropMode drop_mode = DropMode::kDefault;
   if (const DroppedTable* table = connection_.authorizer.GetDroppedTable();
       table != nullptr && IsWrite(kind)) {
-    if (connection_.pragmas.EnforcesForeignKeys())
-      RETURN_IF_ERROR(CheckDropKeepsOtherTables(instance_, *table));
-    if (!connection_.IsInTransaction() && context_.state.total_change_count == 0)
-      RETURN_IF_ERROR(CheckRebuildCopyIsCurrent(instance_, *table));
+    RETURN_IF_ERROR(CheckDropKeepsMigrationHistory(instance_, *table));
+    const DropConditions conditions{
+        connection_.pragmas.EnforcesForeignKeys(),
+        !connection_.IsInTransaction() && context_.state.total_change_count == 0};
+    ASSIGN_OR_RETURN(drop_mode, SelectDropMode(instance_, *table, conditions));
   }
 
   PortableState& session = context_.state;
@@ -444,10 +450,14 @@ SqlStatus StatementRunner::ExecuteStatement(PreparedStatement& prepared, Stateme
     file_.SetStoppableStatement(&prepared.lookup_profile);
   }
   has_started_statement_ = true;
+  // Unlike the PRAGMA, this also works in a transaction. SQLite then compiles the statement again.
+  const bool suspends_keys = drop_mode == DropMode::kWithoutForeignKeys;
+  if (suspends_keys) SetHandleOption(instance_, SQLITE_DBCONFIG_ENABLE_FKEY, false);
   const SqlStatus status = StepToCompletion(prepared);
   file_.SetStoppableStatement(nullptr);
   if (guest.visited_row_count > kMaxLookupRowCount) prepared.lookup_profile.is_refuted = true;
   statement.CallGuest(kGuestReset);
+  if (suspends_keys) SetHandleOption(instance_, SQLITE_DBCONFIG_ENABLE_FKEY, true);
   connection_.runahead.FinishStatement();
 
   summary.rows_read += guest.visited_row_count;

@@ -19,7 +19,7 @@ test("db commands manage a database from creation to deletion", async (context) 
   cli.runWakedb("shell shop", "CREATE TABLE t (x); INSERT INTO t VALUES (1)");
   const { token } = cli.runJson("db show shop");
   const timestamp = new Date().toISOString();
-  cli.runWakedb("shell shop", "UPDATE t SET x = 2");
+  cli.runWakedb("shell shop", "UPDATE t SET x = 2;");
 
   cli.runWakedb("db fork shop current");
   cli.runWakedb(`db fork shop at_token --token ${token}`);

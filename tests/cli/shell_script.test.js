@@ -132,7 +132,7 @@ test("a migration checks only the foreign keys that it can affect", async (conte
     WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000)
       INSERT INTO events SELECT iif(i < 2000, NULL, -1), zeroblob(3000) FROM n;`,
   );
-  const migrate = (sql) => runScript([sql], ["--migration"]).stderr;
+  const migrate = (sql) => runScript([`${sql};`], ["--migration"]).stderr;
   const countPages = () => cli.runJson("db show shop").usage.pages_read;
   const initialCount = countPages();
   for (const sql of [

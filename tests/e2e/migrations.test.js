@@ -36,8 +36,10 @@ test("a migration of a parent table keeps the child rows", async (context) => {
   const { nodes, directory } = await startCluster(context, "--regions=us");
   symlinkSync(join(REPOSITORY_ROOT, "node_modules"), join(directory, "node_modules"));
   const migrations = {
-    "drizzle-kit push, dialect sqlite"(url) {
-      assert.match(pushSchema(directory, url, "sqlite", 'text().default("new")'), REFUSAL);
+    async "drizzle-kit push, dialect sqlite"(url, client) {
+      assert.match(pushSchema(directory, url, "sqlite", 'text().default("new")'), /DROP TABLE/);
+      const insert = "INSERT INTO shelf DEFAULT VALUES RETURNING label";
+      assert.deepEqual(await selectColumn(client, insert), ["new"]);
     },
     async "drizzle-kit push, dialect turso"(url, client) {
       assert.match(pushSchema(directory, url, "turso", 'text().default("new")'), /ALTER COLUMN/);

@@ -52,5 +52,41 @@ SQL_TEST(RebuildGuardTest, IgnoresTransactionsAndSessionsThatHaveWritten) {
   EXPECT_EQ(RebuildTable("", "", kConversionSql), "");
 }
 
+// Returns the error code of the DROP TABLE. Foreign keys are on throughout.
+std::string RebuildParent(std::string_view copy_sql, const std::string& prefix) {
+  TestDatabase database;
+  TestSession(database).RunScript(fmt::format(R"(
+      CREATE TABLE parent(id INTEGER PRIMARY KEY, code UNIQUE);
+      CREATE TABLE child(id REFERENCES parent ON DELETE CASCADE, code REFERENCES Parent(CODE));
+      INSERT INTO parent VALUES (1, 'a'); INSERT INTO child VALUES (1, 'a'); {})",
+                                              copy_sql));
+  TestSession session(database);
+  session.RunScript(prefix);
+  std::string error_code = session.RunSql("DROP TABLE parent").error_code;
+  if (error_code.empty()) session.RunScript("ALTER TABLE __new_parent RENAME TO parent");
+  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM child JOIN parent USING (id, code)"),
+            Value(1));
+  EXPECT_STEP_ERROR(session.RunSql("INSERT INTO child VALUES (2, NULL)"), "SQLITE_CONSTRAINT");
+  if (!prefix.empty()) session.RunScript("COMMIT");
+  return error_code;
+}
+
+SQL_TEST(RebuildGuardTest, DropsAParentWithoutActionsOnlyIfItsCopyHasEveryKey) {
+  const auto make_copy = [](std::string_view columns, std::string_view values) {
+    return fmt::format("CREATE TABLE __new_parent({}); INSERT INTO __new_parent VALUES ({})",
+                       columns, values);
+  };
+  for (const char* prefix : {"", "BEGIN"}) {
+    EXPECT_EQ(
+        RebuildParent(make_copy("id INTEGER PRIMARY KEY, code UNIQUE, x", "1, 'a', 0"), prefix),
+        "");
+    for (const std::string& copy_sql : {make_copy("id INTEGER PRIMARY KEY, code UNIQUE", "2, 'a'"),
+                                        make_copy("id INTEGER PRIMARY KEY", "1"),
+                                        make_copy("id, code PRIMARY KEY", "1, 'a'"),
+                                        {}})
+      EXPECT_EQ(RebuildParent(copy_sql, prefix), "SQLITE_CONSTRAINT") << copy_sql;
+  }
+}
+
 }  // namespace
 }  // namespace wakedb

@@ -271,5 +271,14 @@ TEST(StatementTest, TakesTimeAndRandomnessFromTheRuntime) {
   EXPECT_NE(query_random_values(1), query_random_values(2));
 }
 
+SQL_TEST(StatementTest, SequenceRefusesAParameterExceptUnderExplain) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript("CREATE TABLE t AS SELECT 1 AS x; EXPLAIN SELECT :x");
+  EXPECT_STEP_ERROR(session.RunStep({Step::Kind::kSequence, "SELECT 1; UPDATE t SET x = :x"}),
+                    "ARGS_INVALID", ":x has no argument");
+  EXPECT_EQ(session.QueryValue("SELECT x FROM t"), Value(1));
+}
+
 }  // namespace
 }  // namespace wakedb

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "base/result.h"
+#include "sql/script/statement_splitter.h"
 
 namespace wakedb {
 
@@ -12,7 +12,10 @@ class ScriptReader {
  public:
   // Reads stdin.
   ScriptReader() = default;
-  explicit ScriptReader(std::string text) : buffer_(std::move(text)), is_at_end_(true) {}
+  explicit ScriptReader(std::string text)
+      : source_(ScriptSource::kString), buffer_(std::move(text)), is_at_end_(true) {}
+
+  ScriptSource GetSource() const { return source_; }
 
   // Whether ReadLine() returns without waiting for the script's producer.
   Result<bool> PollLine();
@@ -23,6 +26,7 @@ class ScriptReader {
   // Returns false if `timeout_ms`, which is as in poll(), has passed.
   Result<bool> WaitForLine(int timeout_ms);
 
+  ScriptSource source_ = ScriptSource::kStream;
   std::string buffer_;
   // Of the next line.
   size_t offset_ = 0;

@@ -1,9 +1,6 @@
 #include "cli/client/shell.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "cli/client/line_editor.h"
@@ -76,32 +73,17 @@ std::string FormatResultAsJson(const Json& result) {
   return fmt::format("[{}]\n", fmt::join(rows, ","));
 }
 
-// Prisma copies, drops and renames tables in this step, and generates no transaction around it.
-bool StartsPrismaRedefinition(std::string_view sql) {
+// Whether `sql` can destroy more rows if it has lost its end, such as a WHERE clause.
+bool OverwritesOrDeletesRows(std::string_view sql) {
+  if (!IsRowChange(ClassifyStatement(sql))) return false;
   Tokenizer tokenizer(sql);
-  for (auto comment = tokenizer.ReadComment(); !comment.empty();
-       comment = tokenizer.ReadComment()) {
-    if (comment.starts_with("-- RedefineTables")) return true;
+  Token previous;
+  for (Token token = tokenizer.ReadToken(); !token.text.empty();
+       previous = std::exchange(token, tokenizer.ReadToken())) {
+    if (token == "UPDATE" || token == "DELETE" || (previous == "REPLACE" && token == "INTO"))
+      return true;
   }
   return false;
-}
-
-bool EnablesForeignKeys(std::string_view sql) {
-  Tokenizer tokenizer(sql);
-  if (tokenizer.ReadFirstToken() != "PRAGMA" || tokenizer.ReadToken() != "FOREIGN_KEYS")
-    return false;
-  tokenizer.ReadToken();  // "=" or "(".
-  const Token value{tokenizer.ReadToken().GetUnquotedText()};
-  return value == "ON" || value == "1" || value == "TRUE" || value == "YES";
-}
-
-// Unlike StatementKind::kEndTransaction, this includes statements with a transaction name.
-bool MayEndTransaction(std::string_view sql) {
-  Tokenizer tokenizer(sql);
-  Token token = tokenizer.ReadFirstToken();
-  if (token != "ROLLBACK") return token == "COMMIT" || token == "END";
-  while (!token.EndsStatement() && token != "TO") token = tokenizer.ReadToken();
-  return token.EndsStatement();
 }
 
 // A dump creates its virtual tables, such as those of FTS5, by writing to sqlite_schema.
@@ -117,8 +99,9 @@ Status Shell::RunScript(ScriptReader input, bool is_migration) {
   is_script_ = true;
   Status status = is_migration ? BeginMigration() : Status();
   if (status) status = RunLines(input);
+  if (status && is_migration) status = validator_.CheckEnd();
   // A redefinition of Prisma commits only at its PRAGMA, because its input may be truncated.
-  if (status && is_migration && !has_quit_) status = CommitMigration();
+  if (status && is_migration) status = CommitMigration();
   // A retry would repeat the statements that took effect.
   if (!status && session_.MayHaveCommitted()) status.error().code = ErrorCode::kInvalidArgument;
   if (!status || !session_.IsInTransaction()) return status;
@@ -139,9 +122,7 @@ Status Shell::RunLines(ScriptReader& input) {
     if (line && !*line) break;
     status = line ? ProcessLine(**line) : std::unexpected(line.error());
   }
-  if (const ScriptStatement last = splitter_.TakeRemainder(); status && last.line_number != 0) {
-    status = RunStatement(last);
-  }
+  if (status) status = RunRemainder(input.GetSource());
   // These statements precede an error that the shell itself has found.
   if (Status flushed = FlushBatch(); !flushed) status = std::move(flushed);
   if (status || command_line_number_ == 0) return status;
@@ -153,18 +134,44 @@ Status Shell::RunLines(ScriptReader& input) {
                    status.error().message);
 }
 
+Status Shell::RunRemainder(ScriptSource source) {
+  const ScriptStatement last = splitter_.TakeRemainder();
+  command_line_number_ = last.line_number;
+  // Outside a migration, `echo "SELECT 1" | wakedb shell NAME` needs no semicolon.
+  if (source == ScriptSource::kStream &&
+      (migration_ || !last.has_token || OverwritesOrDeletesRows(last.sql))) {
+    RETURN_IF_ERROR(CheckNotTruncated(last));
+  }
+  return last.has_token ? RunStatement(last) : Status();
+}
+
+Result<std::vector<StepRows>> Shell::ExecuteSteps(const std::vector<Step>& steps) {
+  std::vector<StepRows> results;
+  for (const Step& step : steps) {
+    Json arguments = Json::array();
+    for (const Value& value : step.positional_arguments)
+      arguments.push_back({{"type", "text"}, {"value", std::get<std::string>(value)}});
+    ASSIGN_OR_RETURN(const Json result,
+                     session_.ExecuteStatement(step.sql, arguments, step.returns_rows));
+    StepRows& rows = results.emplace_back();
+    for (const Json& values : result.at("rows")) {
+      std::vector<std::string>& row = rows.emplace_back();
+      for (const Json& value : values)
+        row.push_back(value.at("type") == "text" ? value.at("value").get<std::string>() : "");
+    }
+  }
+  return results;
+}
+
 Status Shell::BeginMigration() {
-  RETURN_IF_ERROR(session_.ExecuteStatement("PRAGMA foreign_keys = OFF"));
-  // Unlike BEGIN IMMEDIATE, it takes the write lock in every transaction_mode.
-  RETURN_IF_ERROR(session_.ExecuteStatement("BEGIN EXCLUSIVE"));
-  ASSIGN_OR_RETURN(migration_, StartMigrationWrites(session_));
+  ASSIGN_OR_RETURN(migration_, MigrationTransaction::BeginTransaction(
+                                   std::bind_front(&Shell::ExecuteSteps, this)));
   return {};
 }
 
 Status Shell::CommitMigration() {
   RETURN_IF_ERROR(FlushBatch());
-  RETURN_IF_ERROR(CheckForeignKeys(session_, *migration_));
-  RETURN_IF_ERROR(session_.ExecuteStatement("COMMIT"));
+  RETURN_IF_ERROR(migration_->CheckAndCommit());
   migration_.reset();
   is_in_prisma_redefinition_ = false;
   return {};
@@ -199,14 +206,9 @@ Status Shell::RunPrompt(const std::string& database_name) {
 
 Status Shell::ProcessLine(const std::string& line) {
   command_line_number_ = ++line_count_;
-  if (const std::string command(absl::StripAsciiWhitespace(line));
-      !splitter_.IsIncomplete() && command.starts_with('.')) {
-    // The splitter counts the lines, and detects their ends.
-    splitter_.AppendText(line.ends_with("\r\n") ? "\r\n" : "\n");
-    if (command.contains('\r'))
-      return MakeError(ErrorCode::kInvalidArgument, "a dot command must end with LF or CRLF");
+  if (const std::optional<std::string> command = splitter_.TryAppendDotCommand(line)) {
     RETURN_IF_ERROR(FlushBatch());
-    return RunDotCommand(command);
+    return RunDotCommand(*command);
   }
   Status status;
   for (const ScriptStatement& statement : splitter_.AppendText(line)) {
@@ -240,12 +242,10 @@ Status Shell::RunStatement(const ScriptStatement& statement) {
   // SQLite ignores PRAGMA foreign_keys inside a transaction.
   if (is_in_prisma_redefinition_ && EnablesForeignKeys(statement.sql))
     RETURN_IF_ERROR(CommitMigration());
-  if (migration_ &&
-      (IsBegin(ClassifyStatement(statement.sql)) || MayEndTransaction(statement.sql))) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "a migration runs as one transaction: remove its BEGIN, COMMIT and ROLLBACK");
+  if (migration_) {
+    RETURN_IF_ERROR(validator_.AddStatement(statement));
+    migration_->RecordStatement(statement.sql);
   }
-  if (migration_) migration_->AddStatement(statement.sql);
   while (!batch_.TryAddStatement(statement)) RETURN_IF_ERROR(FlushBatch());
   return is_script_ ? Status() : FlushBatch();
 }
@@ -275,37 +275,35 @@ Status Shell::FlushBatch() {
 }
 
 Status Shell::RunDotCommand(const std::string& line) {
-  std::pair<std::string, std::string> words = absl::StrSplit(line, absl::MaxSplits(' ', 1));
-  auto& [command, argument] = words;
-  absl::StripAsciiWhitespace(&argument);
+  ASSIGN_OR_RETURN(const DotCommand command, ParseDotCommand(line));
+  if (migration_) RETURN_IF_ERROR(MigrationValidator::CheckDotCommand(command));
   SqlSession::State& state = session_.GetState();
-  if (line == ".help") return WriteStandardOutput(kHelpText);
-  if (line == ".status") {
-    return WriteStandardOutput(
-        FormatTable({{"token", state.commit_token}, {"served_by", state.served_by}}));
-  }
-  if (command == ".tables") {
-    return PrintSchemaQuery(
-        "SELECT name FROM sqlite_schema WHERE type IN ('table', 'view') AND name LIKE ? "
-        "AND name NOT GLOB 'sqlite_*' ORDER BY name",
-        argument);
-  }
-  if (command == ".schema") {
-    return PrintSchemaQuery(
-        "SELECT sql || ';' AS sql FROM sqlite_schema WHERE sql NOT NULL AND tbl_name LIKE ?",
-        argument);
-  }
-  if (line == ".quit" || line == ".exit") {
-    has_quit_ = true;
-  } else if (command == ".mode" && (argument == "table" || argument == "json")) {
-    prints_json_ = argument == "json";
-  } else if (command == ".freshness" && argument == "linearizable") {
-    state.max_staleness_ms = 0;  // Without a header, the token's default bound would apply.
-  } else if (uint64_t bound = 0; command == ".freshness" && absl::SimpleAtoi(argument, &bound)) {
-    state.max_staleness_ms = bound;
-  } else {
-    return MakeError(ErrorCode::kInvalidArgument, "unknown command or argument {:?}: see .help",
-                     line);
+  switch (command.kind) {
+    using enum DotCommand::Kind;
+    case kHelp:
+      return WriteStandardOutput(kHelpText);
+    case kStatus:
+      return WriteStandardOutput(
+          FormatTable({{"token", state.commit_token}, {"served_by", state.served_by}}));
+    case kTables:
+      return PrintSchemaQuery(
+          "SELECT name FROM sqlite_schema WHERE type IN ('table', 'view') AND name LIKE ? "
+          "AND name NOT GLOB 'sqlite_*' ORDER BY name",
+          command.argument);
+    case kSchema:
+      return PrintSchemaQuery(
+          "SELECT sql || ';' AS sql FROM sqlite_schema WHERE sql NOT NULL AND tbl_name LIKE ?",
+          command.argument);
+    case kMode:
+      prints_json_ = command.argument == "json";
+      break;
+    case kFreshness:
+      // Also for 0: without a header, the token's default bound would apply.
+      state.max_staleness_ms = command.max_staleness_ms;
+      break;
+    case kQuit:
+      has_quit_ = true;
+      break;
   }
   return {};
 }

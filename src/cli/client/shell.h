@@ -1,9 +1,10 @@
 #pragma once
 
-#include "cli/client/foreign_key_check.h"
 #include "cli/client/script_reader.h"
 #include "cli/client/sql_session.h"
 #include "cli/client/statement_batch.h"
+#include "sql/migration/migration_script.h"
+#include "sql/migration/migration_transaction.h"
 
 namespace wakedb {
 
@@ -22,8 +23,12 @@ class Shell {
 
  private:
   Status RunLines(ScriptReader& input);
+  // Handles the text after the last semicolon.
+  Status RunRemainder(ScriptSource source);
   Status BeginMigration();
   Status CommitMigration();
+  // The StepExecutor of a migration.
+  Result<std::vector<StepRows>> ExecuteSteps(const std::vector<Step>& steps);
   // `line` includes its newline.
   Status ProcessLine(const std::string& line);
   // In a script, the statement can stay in `batch_`.
@@ -39,7 +44,8 @@ class Shell {
   bool has_quit_ = false;
   bool is_script_ = false;
   // Present inside a migration.
-  std::optional<MigrationWrites> migration_;
+  std::optional<MigrationTransaction> migration_;
+  MigrationValidator validator_;
   bool is_in_prisma_redefinition_ = false;
   // The incomplete statement started on a line after a statement that failed.
   bool skips_next_statement_ = false;

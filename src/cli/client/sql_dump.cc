@@ -4,7 +4,7 @@
 
 #include "cli/client/dump_rowids.h"
 #include "cli/client/local_database.h"
-#include "cli/client/statement_splitter.h"
+#include "sql/script/statement_splitter.h"
 #include "sql/statement_kind.h"
 #include "sql/tokenizer.h"
 
@@ -46,9 +46,7 @@ int AuthorizeAction(StatementContext& context, int action, LocalDatabase::Argume
 Status ValidateStatement(const ScriptStatement& statement) {
   Status status = ValidateLineEnds(statement);
   if (status) status = ValidateSqlText(statement.sql);
-  if (status) return {};
-  return MakeError(ErrorCode::kInvalidArgument, "line {}: {}", statement.line_number,
-                   status.error().message);
+  return AddLineNumber(std::move(status), statement.line_number);
 }
 
 Status ExecuteStatement(LocalDatabase& database, const ScriptStatement& statement,
@@ -111,12 +109,8 @@ Status LoadSqlDump(const ByteSource& source, FILE* database_file) {
       rowids.RecordStatement(statement.sql);
     }
   }
-  if (const ScriptStatement last = splitter.TakeRemainder(); last.line_number != 0) {
-    if (last.has_ambiguous_comment) return ValidateStatement(last);
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "line {}: the statement has no closing semicolon: the dump may be truncated",
-                     last.line_number);
-  }
+  const ScriptStatement last = splitter.TakeRemainder();
+  RETURN_IF_ERROR(AddLineNumber(CheckNotTruncated(last), last.line_number));
   if (database.IsInTransaction()) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "line {}: the transaction has no COMMIT: the dump may be truncated",

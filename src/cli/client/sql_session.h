@@ -2,7 +2,7 @@
 
 #include "cli/client/node_client.h"
 #include "cli/client/session_counters.h"
-#include "cli/client/statement_splitter.h"
+#include "sql/script/statement_splitter.h"
 
 namespace wakedb {
 

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "cli/client/statement_splitter.h"
+#include "sql/script/statement_splitter.h"
 
 namespace wakedb {
 

@@ -27,8 +27,11 @@ Status ApplyRequest(const FleetServices& services, const FleetJobRequest& reques
        GetRuntime().HasWakeBacklog() && GetTime() < end_time;) {
     SleepFor(AddJitter(kBacklogPollInterval));
   }
-  if (request.kind == FleetJobKind::kMigrate)
-    return ApplyMigration(*services.open_session(name), name, database_id, request.migration);
+  if (request.kind == FleetJobKind::kMigrate) {
+    return ApplyMigration(*services.open_session(name),
+                          {name, database_id, services.node.GetFormatLevel()}, request.migration,
+                          {});
+  }
   const auto administration = services.bind_administration({.database_id = database_id});
   if (request.kind == FleetJobKind::kDelete) return administration->DeleteDatabase(name);
   if (request.kind == FleetJobKind::kPatch) {
@@ -46,9 +49,14 @@ Status RunFleetAction(const FleetServices& services, const FleetJobRequest& requ
   const NodeContext& node = services.node;
   const NodeRef peer = node.membership.GetPlacement(database.primary_region, database.name);
   if (!peer || peer->id == node.GetLocalNode().id) return ApplyRequest(services, request, database);
-  RETURN_IF_ERROR(node.peers.CallPeer(*peer, PeerMethod::kRunFleetAction,
-                                      SerializeValue(ActionMessage{request, database}),
-                                      GetTime() + kActionTimeout, nullptr));
+  const bool is_migration = request.kind == FleetJobKind::kMigrate;
+  // Release 0.4.0 would run a migration with foreign key actions, and without the final check.
+  if (is_migration && peer->GetFormatLevel() < FormatLevel::kV5)
+    return ApplyRequest(services, request, database);
+  // The peer enforces a migration's statement timeouts, and the connection detects its failure.
+  RETURN_IF_ERROR(node.peers.CallPeer(
+      *peer, PeerMethod::kRunFleetAction, SerializeValue(ActionMessage{request, database}),
+      is_migration ? kNoDeadline : GetTime() + kActionTimeout, nullptr));
   return {};
 }
 

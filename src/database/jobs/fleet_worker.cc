@@ -138,9 +138,12 @@ class FleetWorker {
   // The databases of a region share the timeout of an outage, so that a lost bucket delays those of
   // other regions only once.
   Status RetryAction(const FleetJobRequest& request, const SelectedDatabase& database) {
+    // The timeout starts after the first attempt, because a migration can run for longer.
+    std::optional<Status> first_status = RunFleetAction(services_, request, database);
     const TimePoint deadline = GetTime() + kDatabaseTimeout;
     for (Backoff backoff(kMaxOutageRetryDelay);;) {
       Status status = RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, [&] {
+        if (first_status) return *std::exchange(first_status, std::nullopt);
         return RunFleetAction(services_, request, database);
       });
       if (status) outage_deadlines_.erase(database.primary_region);

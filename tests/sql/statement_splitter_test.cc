@@ -1,7 +1,8 @@
-#include "cli/client/statement_splitter.h"
+#include "sql/script/statement_splitter.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
+#include <sqlite3.h>
 
 #include <algorithm>
 
@@ -48,6 +49,31 @@ std::vector<std::string> SplitScript(std::string_view script) {
 
 TEST(StatementSplitterTest, SkipsAByteOrderMark) {
   EXPECT_THAT(SplitScript("\xef\xbb\xbfSELECT 1;"), ElementsAre("SELECT 1;", ""));
+  const std::string trigger = "CREATE TRIGGER a AFTER INSERT ON t BEGIN SELECT '\ufeff'; END;";
+  EXPECT_THAT(SplitScript("SELECT 1;\n\ufeff-- a\n\ufeff\ufeff" + trigger + "\ufeff"),
+              ElementsAre("SELECT 1;", "\n-- a\n" + trigger, ""));
+  EXPECT_EQ(StatementSplitter().TryAppendDotCommand(" \ufeff.help\r\n"), ".help");
+}
+
+TEST(StatementSplitterTest, EndsEachStatementWhereSqliteDoes) {
+  EXPECT_TRUE(rc::check([] {
+    const auto tokens = *rc::gen::container<std::vector<std::string>>(rc::gen::element<std::string>(
+        "CREATE TRIGGER ", "EXPLAIN ", "END ", "END;", ";", "x ", "';'", "/*;*/", "--;\n"));
+    StatementSplitter splitter;
+    std::string sql;
+    for (const std::string& token : tokens) {
+      sql += token;
+      const bool is_empty = !splitter.IsIncomplete() && token == ";";
+      const bool is_complete = token.ends_with(';') && sqlite3_complete(sql.c_str()) != 0;
+      RC_ASSERT(splitter.AppendText(token).size() == size_t{is_complete && !is_empty});
+      if (is_complete) sql.clear();
+    }
+  }));
+}
+
+// With quadratic time, it would exceed the test's timeout.
+TEST(StatementSplitterTest, SplitsATriggerWithManySemicolons) {
+  EXPECT_EQ(SplitScript("CREATE TRIGGER" + std::string(2'000'000, ';') + "END;").size(), 2);
 }
 
 TEST(StatementSplitterTest, ConvertsCrlfInStringsOnlyIfTheScriptUsesCrlf) {

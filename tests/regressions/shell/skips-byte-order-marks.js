@@ -1,4 +1,5 @@
 // Valid scripts fail if they were saved as UTF-8 with a byte order mark. CONTROL=1 omits the marks.
+// Bug id: client-509.
 import { createDatabase } from "../support/client_helpers.js";
 import { runShell } from "../support/client_shell.js";
 import { IS_CONTROL, reportVerdict, startCluster } from "../support/harness.js";

@@ -1,4 +1,4 @@
-#include "cli/client/migration_writes.h"
+#include "sql/migration/migration_writes.h"
 
 #include "sql/tokenizer.h"
 
@@ -125,7 +125,6 @@ void MigrationWrites::AddTrigger(std::string_view sql) {
 void MigrationWrites::AddAlteration(std::string_view sql) {
   Tokenizer tokenizer(sql);
   const std::string table = ReadTableName(tokenizer);
-  if (ConsumeKeyword(tokenizer, "DROP")) return;
   if (ConsumeKeyword(tokenizer, "RENAME")) {
     if (ConsumeKeyword(tokenizer, "TO")) {
       renames_.emplace(table, ReadTableName(tokenizer));
@@ -134,15 +133,16 @@ void MigrationWrites::AddAlteration(std::string_view sql) {
     }
     return;
   }
-  const bool is_addition = tokenizer.ReadToken() == "ADD";
+  const Token action = tokenizer.ReadToken();
   const bool has_value = HasKeywords(sql, "DEFAULT") || HasKeywords(sql, "AS");
-  if (is_addition && !(has_value && HasKeywords(sql, "REFERENCES"))) return;
-  // ALTER COLUMN can change the values of older rows, a reference or an affinity. The column is one
-  // of these two tokens.
+  if (action == "ADD" && !(has_value && HasKeywords(sql, "REFERENCES"))) return;
+  // ALTER COLUMN can change the values of older rows, a reference or an affinity. After DROP
+  // COLUMN, another column can take the name of a parent key. The column is one of these two
+  // tokens.
   for (int index = 0; index < 2; ++index)
     writes_[table].updated_columns.insert(GetName(tokenizer.ReadToken()));
-  // It can also rename the column.
-  writes_[table].renames_column |= !is_addition;
+  // ALTER COLUMN can also rename the column.
+  writes_[table].renames_column |= action == "ALTER";
 }
 
 WritesByTable MigrationWrites::ExpandWrites(

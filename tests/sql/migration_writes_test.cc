@@ -1,4 +1,4 @@
-#include "cli/client/migration_writes.h"
+#include "sql/migration/migration_writes.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
@@ -6,6 +6,8 @@
 
 #include <memory>
 #include <span>
+
+#include "sql/statement_kind.h"
 
 namespace wakedb {
 namespace {
@@ -18,6 +20,11 @@ const std::vector<std::string> kSchema = {
     "CREATE TABLE posts (author REFERENCES users, title)",
     "CREATE TABLE tags (id INTEGER PRIMARY KEY, label UNIQUE ON CONFLICT REPLACE)",
     "CREATE TABLE \"tag \"\"uses\" (base, tag AS (base + 0) REFERENCES tags (id))",
+    "CREATE TABLE products (sku, new_sku)",
+    "CREATE UNIQUE INDEX skus ON products (sku)",
+    "CREATE TABLE orders (sku REFERENCES products (sku))",
+    "INSERT INTO products VALUES (1, 2)",
+    "INSERT INTO orders VALUES (1)",
     "CREATE TABLE inbox (value)",
     "CREATE TABLE relay (value)",
     "CREATE VIEW authors AS SELECT id FROM users",
@@ -41,6 +48,11 @@ const std::vector<std::pair<std::string, Tables>> kStatements = {
     {"DELETE FROM posts", {}},
     {"ALTER TABLE posts ADD editor REFERENCES users", {}},
     {"ALTER TABLE posts DROP title", {}},
+    {"DROP INDEX skus; ALTER TABLE products DROP COLUMN sku", {"orders"}},
+    {"ALTER TABLE products RENAME new_sku TO sku", {}},
+    {"ALTER TABLE products RENAME sku TO code", {}},
+    {"ALTER TABLE products ADD sku", {}},
+    {"CREATE UNIQUE INDEX skus ON products (sku)", {}},
     {"ALTER TABLE posts RENAME author TO writer", {}},
     {"ALTER TABLE users RENAME COLUMN id TO number", {}},
     {"ALTER TABLE users RENAME TO people", {}},
@@ -90,7 +102,8 @@ class LocalMigration {
 
   bool RunStatement(const std::string& sql) {
     if (!ExecuteSql(sql)) return false;
-    writes_.AddStatement(sql);
+    for (std::string_view rest = sql; !rest.empty(); rest = SkipStatement(rest))
+      writes_.AddStatement(rest.substr(0, rest.size() - SkipStatement(rest).size()));
     return true;
   }
 

@@ -1,5 +1,6 @@
 // Payload 3.97 runs each statement of a generated migration with Drizzle's run(), so on its own
-// stream. CONTROL=1 uses a local file. URL_OPTIONS is appended to the database's URL.
+// stream. CONTROL=1 uses a local file.
+// Bug id: user-503.
 import path from "node:path";
 
 import {
@@ -27,7 +28,7 @@ const [node] = (await startCluster()).nodes;
 await createDatabase(node, "site");
 const url = IS_CONTROL
   ? `file:${path.join(createTemporaryDirectory(), "site.db")}`
-  : `${node.url}/db/site/${process.env.URL_OPTIONS ?? "extended-error-codes/"}`;
+  : `${node.url}/db/site/extended-error-codes/`;
 const database = drizzle({ connection: { url } });
 await database.$client.executeMultiple(`
   CREATE TABLE posts (id integer PRIMARY KEY NOT NULL, rank numeric DEFAULT 1);

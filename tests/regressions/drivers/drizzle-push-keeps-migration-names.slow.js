@@ -1,5 +1,6 @@
 // `drizzle-kit push --force` drops wakedb_migrations, so a repeated job applies its migration again.
 // CONTROL=1 omits that push.
+// Bug id: user-502.
 import { spawnSync } from "node:child_process";
 import fs from "node:fs";
 import path from "node:path";
