@@ -54,6 +54,7 @@ const intermittentBugIds = [
   "sql-122",
   "txn-505",
   "txn-506",
+  "txn-511",
   "txn-515",
   "user-505",
 ];
