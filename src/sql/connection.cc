@@ -83,9 +83,14 @@ class SqliteConnection final : public Connection {
     return {};
   }
 
-  void EnterConflictState() override {
+  void EnterAbortedState(AbortCause cause) override {
     // An oversized instance has been closed. The next program repeats any error.
-    if (state_ || CreateInstance()) state_->transaction.RecordConflict();
+    if (state_ || CreateInstance()) state_->transaction.RecordAbort(std::move(cause));
+  }
+
+  std::optional<AbortCause> GetAbortCause() const override {
+    if (!state_ || !state_->transaction.IsAborted()) return std::nullopt;
+    return state_->transaction.GetAbortCause();
   }
 
   bool IsInTransaction() const override {
@@ -198,6 +203,7 @@ class SqliteConnection final : public Connection {
       summary.duration = end_time - std::exchange(start_time, end_time);
       meter.FinishStep(summary, /*is_completed=*/fatal_status.has_value());
       RETURN_IF_ERROR(fatal_status);
+      if (context.must_end_transaction) break;
       summary.is_autocommit = !IsInTransaction();
       outcomes[index] = status ? StepOutcome::kSucceeded : StepOutcome::kFailed;
       if (status) {

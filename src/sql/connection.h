@@ -111,6 +111,16 @@ struct PageMiss {
   bool is_lookup;
 };
 
+// Why a transaction was rolled back before its client has ended it.
+struct AbortCause {
+  // Follows "rolled back by" in the errors of its statements.
+  std::string description;
+  // Selects SQLITE_BUSY_SNAPSHOT instead of SQLITE_ABORT.
+  bool is_conflict = false;
+
+  WAKEDB_FIELDS(description, is_conflict)
+};
+
 struct ExecutionContext {
   TransactionHost& host;
   // The connection sets its deadline for each statement.
@@ -125,6 +135,11 @@ struct ExecutionContext {
   bool is_read_only = false;
   // If null, the program uses the node's clock and SQLite's own rowids.
   InputSource* inputs = nullptr;
+  // Makes a deferred BEGIN take the write lock. Unlike BEGIN IMMEDIATE, that changes no result.
+  bool locks_at_begin = false;
+  // The connection clears this when SQLite ends the open transaction. Until then no statement gets
+  // a snapshot, and the program stops after its first statement.
+  bool must_end_transaction = false;
   // For a stateless read without `result_sink`: lets the program end at an early page miss, once
   // that page's request has started. It then sets `miss` and leaves no results.
   bool may_stop_at_miss = false;
@@ -144,9 +159,10 @@ class Connection {
   // or an operation that outlasts the timeout. Earlier steps may have committed.
   virtual Status ExecuteProgram(const Program& program, ExecutionContext& context) = 0;
 
-  // Outside a transaction, after a program: continues as in an aborted one, whose statements fail
-  // with SQLITE_BUSY_SNAPSHOT.
-  virtual void EnterConflictState() = 0;
+  // Outside a transaction: continues as in an aborted one, whose statements report `cause`.
+  virtual void EnterAbortedState(AbortCause cause) = 0;
+  // Returns nothing unless it is in an aborted transaction.
+  virtual std::optional<AbortCause> GetAbortCause() const = 0;
 
   // Also true for a transaction that SQLite has rolled back and the client has not ended yet.
   virtual bool IsInTransaction() const = 0;

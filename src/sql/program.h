@@ -68,7 +68,8 @@ struct Program {
 
 // Whether the SQL text shows that `program`, started outside a transaction, writes nothing and
 // leaves no transaction or connection state behind. Such a program can run on a replica and can be
-// retried. False if unknown. This decides routing only: the TransactionHost enforces access.
+// retried. False if unknown. This decides routing only: the TransactionHost enforces access, and
+// the session repeats a read whose transaction has stayed open.
 bool IsStatelessRead(const Program& program);
 
 // Whether every statement of `program`, started in autocommit mode, is a write or part of a

@@ -31,22 +31,15 @@ bool AssignsAutoVacuum(Tokenizer& tokenizer) {
   return HasName(name, "AUTO_VACUUM") && !next.EndsStatement();
 }
 
-// `tokenizer` is positioned after ROLLBACK.
-bool NamesSavepoint(Tokenizer& tokenizer) {
-  for (Token token = tokenizer.ReadToken(); !token.EndsStatement(); token = tokenizer.ReadToken()) {
-    if (token == "TO") return true;
-  }
-  return false;
-}
-
 void AddStatementEffects(std::string_view sql, ProgramEffects& effects) {
+  using enum TransactionControl::Kind;
   Tokenizer tokenizer(sql);
   const Token keyword = tokenizer.ReadFirstToken();
   effects.may_write = effects.may_write || IsWrite(ClassifyStatement(sql));
-  if (keyword == "COMMIT" || keyword == "END" || keyword == "RELEASE" ||
-      (keyword == "ROLLBACK" && !NamesSavepoint(tokenizer))) {
+  if (const TransactionControl::Kind control = ParseTransactionControl(sql).kind;
+      control == kCommit || control == kRollback || control == kRelease) {
     effects.may_end_transaction = true;
-    effects.may_commit_or_roll_back |= keyword != "RELEASE";
+    effects.may_commit_or_roll_back |= control != kRelease;
   } else if (keyword == "CREATE") {
     effects.may_create_temporary_state |= CreatesTemporaryObject(tokenizer);
   } else if (keyword == "PRAGMA") {
@@ -60,8 +53,8 @@ bool HasOneStatement(const Step& step) {
 }
 
 bool HasRollbackText(const Step& step) {
-  return Tokenizer(step.sql).ReadFirstToken() == "ROLLBACK" &&
-         ClassifyStatement(step.sql) == StatementKind::kEndTransaction && !step.sql.contains('\0');
+  return ParseTransactionControl(step.sql).IsWellFormed(TransactionControl::Kind::kRollback) &&
+         !step.sql.contains('\0');
 }
 
 // `program` must have a step.

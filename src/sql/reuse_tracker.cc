@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/tokenizer.h"
+#include "sql/transaction_control.h"
 
 namespace wakedb {
 namespace {
@@ -14,7 +14,10 @@ constexpr std::string_view kOrdinaryErrorCodes[] = {
     "SQLITE_MISMATCH", "SQLITE_READONLY"};
 
 bool IsRollback(StatementKind kind, std::string_view sql) {
-  return !NeedsSnapshot(kind) && Tokenizer(sql).ReadFirstToken() == "ROLLBACK";
+  using enum TransactionControl::Kind;
+  const TransactionControl::Kind control =
+      NeedsSnapshot(kind) ? kNone : ParseTransactionControl(sql).kind;
+  return control == kRollback || control == kRollbackTo;
 }
 
 }  // namespace

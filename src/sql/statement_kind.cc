@@ -64,21 +64,12 @@ StatementKind ClassifyWith(Tokenizer& tokenizer) {
   return kUnknown;
 }
 
-StatementKind ClassifyBegin(Tokenizer& tokenizer) {
-  Token token = tokenizer.ReadToken();
-  if (token == "IMMEDIATE" || token == "EXCLUSIVE" || token == "CONCURRENT") return kBeginWrite;
-  if (token == "READONLY") return kBeginReadOnly;
-  if (token == "DEFERRED") token = tokenizer.ReadToken();
-  // SQLite parses READONLY as a transaction name, which it ignores.
-  return token == "TRANSACTION" && tokenizer.ReadToken() == "READONLY" ? kBeginReadOnly
-                                                                       : kBeginDeferred;
-}
-
-// The keyword TRANSACTION is optional.
-bool EndsAfterTransactionKeyword(Tokenizer& tokenizer) {
-  Token token = tokenizer.ReadToken();
-  if (token == "TRANSACTION") token = tokenizer.ReadToken();
-  return token.EndsStatement();
+StatementKind ClassifyTransactionControl(const TransactionControl& control) {
+  using enum TransactionControl::BeginMode;
+  if (control.kind != TransactionControl::Kind::kBegin)
+    return control.IsCommitOrRollback() ? kEndTransaction : kOtherTransactionControl;
+  if (control.begin_mode == kReadOnly) return kBeginReadOnly;
+  return control.begin_mode == kDeferred ? kBeginDeferred : kBeginWrite;
 }
 
 StatementKind ClassifyPragma(Tokenizer& tokenizer) {
@@ -119,11 +110,9 @@ StatementKind ClassifyStatement(std::string_view sql) {
       kind != kUnknown)
     return kind;
   if (token == "WITH") return ClassifyWith(tokenizer);
-  if (token == "BEGIN") return ClassifyBegin(tokenizer);
-  if (token == "COMMIT" || token == "END" || token == "ROLLBACK") {
-    return EndsAfterTransactionKeyword(tokenizer) ? kEndTransaction : kOtherTransactionControl;
-  }
-  if (token == "SAVEPOINT" || token == "RELEASE") return kOtherTransactionControl;
+  if (const TransactionControl control = ParseTransactionControl(sql);
+      control.kind != TransactionControl::Kind::kNone)
+    return ClassifyTransactionControl(control);
   if (token == "PRAGMA") return ClassifyPragma(tokenizer);
   if (token == "EXPLAIN") return kExplain;
   if (token == "VACUUM") return ClassifyVacuum(tokenizer);
@@ -131,48 +120,6 @@ StatementKind ClassifyStatement(std::string_view sql) {
     if (token == keyword) return kOtherWrite;
   }
   return kUnknown;
-}
-
-bool BeginsTransaction(std::string_view sql) {
-  const Token keyword = Tokenizer(sql).ReadFirstToken();
-  return keyword == "BEGIN" || keyword == "SAVEPOINT";
-}
-
-bool IsValidName(Token token) {
-  const unsigned char first = token.text.front();
-  if (first == '[') return token.text.ends_with(']');
-  if (first == '\'' || first == '"' || first == '`')
-    return std::ranges::count(token.text, token.text.front()) % 2 == 0;
-  if (!absl::ascii_isalpha(first) && first != '_' && first < 0x80) return false;
-  Tokenizer reserved_words(
-      "ADD ALL ALTER AND AS AUTOINCREMENT BETWEEN CASE CHECK COLLATE COMMIT CONSTRAINT CREATE "
-      "DEFAULT DEFERRABLE DELETE DISTINCT DROP ELSE ESCAPE EXCEPT EXISTS FOREIGN FROM GROUP HAVING "
-      "IN INDEX INSERT INTERSECT INTO IS ISNULL JOIN LIMIT NOT NOTHING NOTNULL NULL ON OR ORDER "
-      "PRIMARY REFERENCES RETURNING SELECT SET TABLE THEN TO TRANSACTION UNION UNIQUE UPDATE USING "
-      "VALUES WHEN WHERE");
-  while (!reserved_words.GetRemaining().empty()) {
-    if (token == reserved_words.ReadToken().text) return false;
-  }
-  return true;
-}
-
-bool IsCommitOrRollback(std::string_view sql) {
-  Tokenizer tokenizer(sql);
-  Token token = tokenizer.ReadFirstToken();
-  if (token != "COMMIT" && token != "END" && token != "ROLLBACK") return false;
-  token = tokenizer.ReadToken();
-  if (token != "TRANSACTION") return token.EndsStatement();
-  token = tokenizer.ReadToken();
-  return token.EndsStatement() || (IsValidName(token) && tokenizer.ReadToken().EndsStatement());
-}
-
-const char* FindBeginSubstitute(std::string_view sql) {
-  Tokenizer tokenizer(sql);
-  if (tokenizer.ReadFirstToken() != "BEGIN") return nullptr;
-  const Token mode = tokenizer.ReadToken();
-  if (!EndsAfterTransactionKeyword(tokenizer)) return nullptr;
-  if (mode == "CONCURRENT") return "BEGIN IMMEDIATE";
-  return mode == "READONLY" ? "BEGIN" : nullptr;
 }
 
 std::string_view SkipStatement(std::string_view sql) {

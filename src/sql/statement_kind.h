@@ -7,16 +7,16 @@
 #include <cstdint>
 #include <string_view>
 
-namespace wakedb {
+#include "sql/transaction_control.h"
 
-struct Token;
+namespace wakedb {
 
 enum class StatementKind : uint8_t {
   // These need no snapshot.
   kEmpty,
   kBeginDeferred,
   kBeginReadOnly,
-  kEndTransaction,           // COMMIT, END or ROLLBACK that is certain to parse.
+  kEndTransaction,           // A well-formed COMMIT, END or ROLLBACK.
   kOtherTransactionControl,  // Mostly SAVEPOINT, RELEASE and ROLLBACK TO.
   kSessionPragmaAssignment,
 
@@ -49,18 +49,5 @@ StatementKind ClassifyStatement(std::string_view sql);
 
 // Returns the text after that statement. A CREATE TRIGGER includes its body and its END.
 std::string_view SkipStatement(std::string_view sql);
-
-// Whether the first statement is BEGIN or SAVEPOINT. It may not parse.
-bool BeginsTransaction(std::string_view sql);
-
-// Whether SQLite's grammar accepts the nonempty `token` as a name.
-bool IsValidName(Token token);
-
-// Like kEndTransaction, but also true with a valid transaction name.
-bool IsCommitOrRollback(std::string_view sql);
-
-// If the first statement is BEGIN READONLY or CONCURRENT [TRANSACTION], which SQLite cannot parse,
-// returns what to compile instead. Otherwise returns null.
-const char* FindBeginSubstitute(std::string_view sql);
 
 }  // namespace wakedb

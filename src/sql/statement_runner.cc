@@ -66,12 +66,14 @@ SqlStatus StatementRunner::RunStep(size_t step_index, StepSummary& summary) {
   if (step.kind != Step::Kind::kSequence) return RunNextStatement(kind, summary);
   for (; kind != StatementKind::kEmpty; kind = ClassifyStatement(GetRemainingSql())) {
     RETURN_IF_ERROR(RunNextStatement(kind, summary));
+    if (context_.must_end_transaction) break;
     governor_.YieldIfDue();
   }
   return {};
 }
 
 SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& summary) {
+  if (context_.must_end_transaction && NeedsSnapshot(kind)) return {};
   TransactionTracker& transaction = connection_.transaction;
   const bool was_in_transaction = connection_.IsInTransaction();
   remaining_.step_index = step_index_;
@@ -80,8 +82,8 @@ SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& sum
   const bool was_pinned = file_.IsPinned();
   const bool is_describe = GetStep().kind == Step::Kind::kDescribe;
   const std::string_view sql = is_describe ? "" : GetRemainingSql();
-  const bool may_end_refusals =
-      has_failed_begin_ && !sql.empty() && (IsBegin(kind) || IsCommitOrRollback(sql));
+  const bool may_end_refusals = has_failed_begin_ && !sql.empty() &&
+                                (IsBegin(kind) || kind == StatementKind::kEndTransaction);
   if (has_failed_begin_ && !sql.empty() && !may_end_refusals && GetStep().condition.empty()) {
     return MakeSqlError("SQLITE_ABORT",
                         "the BEGIN or SAVEPOINT of this statement's transaction failed");
@@ -94,6 +96,7 @@ SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& sum
   connection_.statements.TrimTo(kMaxStatementCacheBytes);
   RecordOutcome(is_describe ? StatementKind::kExplain : kind, sql, status);
   if (!connection_.IsInTransaction()) {
+    context_.must_end_transaction = false;
     if (was_in_transaction) transaction.RecordTransactionEnd(sql, status);
     if (!status) DetectFailedBegin(sql);
     connection_.is_transaction_read_only = false;
@@ -108,6 +111,8 @@ SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& sum
     if (!was_pinned) RETURN_IF_ERROR(CheckFatalError(ReleaseSnapshot()));
   } else if (status && kind == StatementKind::kBeginReadOnly) {
     connection_.is_transaction_read_only = true;
+  } else if (status && kind == StatementKind::kBeginDeferred && context_.locks_at_begin) {
+    RETURN_IF_ERROR(CheckFatalError(PinSnapshot(StatementKind::kBeginWrite)));
   }
   return status;
 }
@@ -122,13 +127,20 @@ SqlStatus StatementRunner::RunAfterAbort(StatementKind kind, StepSummary& summar
   // A ROLLBACK ends the aborted transaction only if it succeeds, and a COMMIT only if it would run.
   TransactionTracker updated = connection_.transaction;
   const auto action = updated.InterceptStatement(GetRemainingSql());
+  // SQLite has no transaction to end, but decides whether the statement is valid.
+  const auto compile_statement = [&]() -> SqlStatus {
+    RETURN_IF_ERROR(EnterStatement(kind));
+    PreparedStatement owner;
+    RETURN_IF_ERROR(PrepareNextStatement(kind, owner));
+    return {};
+  };
   if (action && *action != kExecute) {
-    RETURN_IF_ERROR(SkipCurrentStatement());
+    RETURN_IF_ERROR(compile_statement());
     if (*action == kRestartSavepoint)
       RETURN_IF_ERROR(QueryText(instance_, updated.GetSavepointSql()));
     if (GetStep().kind == Step::Kind::kExecute) writer_.VisitColumns({});
   } else if (!action && !updated.IsAborted()) {
-    RETURN_IF_ERROR(SkipCurrentStatement());
+    RETURN_IF_ERROR(compile_statement());
     if (!GetStep().positional_arguments.empty() || !GetStep().named_arguments.empty())
       return MakeSqlError("ARGS_INVALID", "COMMIT and RELEASE take no arguments");
   }
@@ -347,7 +359,8 @@ SqlResult<PreparedStatement*> StatementRunner::PrepareNextStatement(StatementKin
     if (auto* cached = connection_.statements.FindStatement(step.sql)) return cached;
   }
   const char* tail = nullptr;
-  if (const char* const begin = IsBegin(kind) ? FindBeginSubstitute(GetRemainingSql()) : nullptr) {
+  if (const char* const begin =
+          IsBegin(kind) ? ParseTransactionControl(GetRemainingSql()).substitute_sql : nullptr) {
     ASSIGN_OR_RETURN(owner.compiled, CompileStatement(instance_, begin));
     tail = SkipStatement(GetRemainingSql()).data();
   } else {

@@ -44,8 +44,8 @@ struct Token {
   std::string_view text;
 };
 
-// Splits SQL into words, named parameters, quoted strings and single characters. It yields in a
-// text of kTextSliceBytes or more.
+// Splits SQL into words, named parameters, quoted strings and single characters. It skips the same
+// white space and comments as SQLite. It yields in a text of kTextSliceBytes or more.
 class Tokenizer {
  public:
   explicit Tokenizer(std::string_view sql) : remaining_(sql) {}
@@ -54,17 +54,21 @@ class Tokenizer {
   std::string_view ReadComment() {
     constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
     while (!remaining_.empty()) {
-      if (absl::ascii_isspace(remaining_[0])) {
+      if (absl::ascii_isspace(remaining_[0]) && (remaining_[0] != '\v' || follows_space_)) {
         ConsumeBytes(1);
+        follows_space_ = true;
       } else if (remaining_.starts_with(kByteOrderMark)) {
         ConsumeBytes(kByteOrderMark.size());
       } else {
         break;
       }
     }
-    if (remaining_.starts_with("--")) return ConsumeThrough("\n", 2);
-    if (remaining_.starts_with("/*")) return ConsumeThrough("*/", 2);
-    return {};
+    // At the end of the text, these two characters are operators.
+    if (remaining_.starts_with("/*") && remaining_.size() > 2) return ConsumeThrough("*/", 2);
+    if (!remaining_.starts_with("--")) return {};
+    const std::string_view comment = ConsumeThrough("\n", 2);
+    follows_space_ = true;
+    return comment;
   }
 
   Token ReadToken() {
@@ -99,6 +103,7 @@ class Tokenizer {
     // The position counts from the end, which the tokenizers of a script's statements share.
     if (remaining_.size() % kTextSliceBytes < bytes.size()) EndTextSlice();
     remaining_.remove_prefix(bytes.size());
+    follows_space_ = false;
     return bytes;
   }
 
@@ -136,6 +141,8 @@ class Tokenizer {
   }
 
   std::string_view remaining_;
+  // A vertical tab can continue white space, but cannot start it.
+  bool follows_space_ = false;
 };
 
 }  // namespace wakedb

@@ -1,80 +1,54 @@
 #include "sql/transaction_tracker.h"
 
-#include "sql/tokenizer.h"
-
 namespace wakedb {
 namespace {
 
 constexpr size_t kMaxCauseBytes = 256;
 
-struct ControlStatement {
-  enum class Kind : uint8_t { kNone, kCommit, kRollback, kSavepoint, kRelease, kRollbackTo };
+using Kind = TransactionControl::Kind;
 
-  Kind kind = Kind::kNone;
-  // In lower case.
-  std::optional<std::string> savepoint_name;
-  bool has_syntax_error = false;
-};
-
-using Kind = ControlStatement::Kind;
-
-ControlStatement ParseControlStatement(std::string_view sql) {
-  Tokenizer tokenizer(sql);
-  const Token keyword = tokenizer.ReadFirstToken();
-  if (IsCommitOrRollback(sql)) return {keyword == "ROLLBACK" ? Kind::kRollback : Kind::kCommit};
-  Token token = tokenizer.ReadToken();
-  Kind kind = Kind::kSavepoint;
-  if (keyword == "ROLLBACK") {
-    if (token == "TRANSACTION") {
-      token = tokenizer.ReadToken();
-      // SQLite ignores a transaction name.
-      if (!token.EndsStatement() && token != "TO") token = tokenizer.ReadToken();
-    }
-    if (token != "TO") return {};
-    kind = Kind::kRollbackTo;
-    token = tokenizer.ReadToken();
-  } else if (keyword == "RELEASE") {
-    kind = Kind::kRelease;
-  } else if (keyword != "SAVEPOINT") {
-    return {};
-  }
-  if (kind != Kind::kSavepoint && token == "SAVEPOINT") token = tokenizer.ReadToken();
-  return {kind, absl::AsciiStrToLower(token.GetIdentifier()),
-          token.EndsStatement() || !IsValidName(token) || !tokenizer.ReadToken().EndsStatement()};
+std::string NormalizeSavepointName(const TransactionControl& statement) {
+  return absl::AsciiStrToLower(statement.savepoint_name.GetIdentifier());
 }
 
-bool HaveSameSavepoint(const ControlStatement& statement, std::string_view savepoint_sql) {
-  return statement.savepoint_name && !statement.has_syntax_error &&
-         statement.savepoint_name == ParseControlStatement(savepoint_sql).savepoint_name;
+bool HaveSameSavepoint(const TransactionControl& statement, std::string_view savepoint_sql) {
+  return statement.is_well_formed && !statement.savepoint_name.text.empty() &&
+         !savepoint_sql.empty() &&
+         NormalizeSavepointName(statement) ==
+             NormalizeSavepointName(ParseTransactionControl(savepoint_sql));
 }
 
 }  // namespace
 
 SqlResult<TransactionTracker::Action> TransactionTracker::InterceptStatement(std::string_view sql) {
-  const ControlStatement statement = ParseControlStatement(sql);
+  const TransactionControl statement = ParseTransactionControl(sql);
   has_unreported_conflict_ = false;
-  if (statement.kind == Kind::kRollback || state_ == State::kCommitFailed) {
+  const bool is_rollback = statement.IsWellFormed(Kind::kRollback);
+  if (is_rollback || state_ == State::kCommitFailed) {
     state_ = State::kNormal;
-    return statement.kind == Kind::kRollback ? Action::kSkip : Action::kExecute;
+    return is_rollback ? Action::kSkip : Action::kExecute;
   }
   const bool is_outermost = HaveSameSavepoint(statement, savepoint_sql_);
   if (is_outermost && statement.kind == Kind::kRollbackTo) {
     state_ = State::kNormal;
     return Action::kRestartSavepoint;
   }
-  if (statement.kind == Kind::kCommit || (is_outermost && statement.kind == Kind::kRelease)) {
+  // Libraries select the errors that they retry by this text of SQLite's.
+  const char* const prefix = abort_.is_conflict ? "database is locked: " : "";
+  const char* const code = abort_.is_conflict ? "SQLITE_BUSY_SNAPSHOT" : "SQLITE_ABORT";
+  if (statement.IsWellFormed(Kind::kCommit) || (is_outermost && statement.kind == Kind::kRelease)) {
     state_ = State::kCommitFailed;
-    return MakeSqlError(error_code_, "cannot commit: the transaction was rolled back by {}",
-                        cause_);
+    return MakeSqlError(code, "{}cannot commit: the transaction was rolled back by {}", prefix,
+                        abort_.description);
   }
   if (is_outermost) savepoint_sql_.clear();
-  return MakeSqlError(error_code_,
-                      "the transaction was rolled back by {}; no statement runs until ROLLBACK",
-                      cause_);
+  return MakeSqlError(code,
+                      "{}the transaction was rolled back by {}; no statement runs until ROLLBACK",
+                      prefix, abort_.description);
 }
 
 void TransactionTracker::RecordControlStatement(std::string_view sql, bool was_in_transaction) {
-  const ControlStatement statement = ParseControlStatement(sql);
+  const TransactionControl statement = ParseTransactionControl(sql);
   const bool is_savepoint = statement.kind == Kind::kSavepoint;
   if (!was_in_transaction) {
     savepoint_sql_ = sql.substr(0, is_savepoint ? sql.size() - SkipStatement(sql).size() : 0);
@@ -84,21 +58,18 @@ void TransactionTracker::RecordControlStatement(std::string_view sql, bool was_i
 }
 
 void TransactionTracker::RecordTransactionEnd(std::string_view sql, const SqlStatus& status) {
-  const Kind kind = ParseControlStatement(sql).kind;
-  if (kind == Kind::kCommit || kind == Kind::kRollback || (status && kind == Kind::kRelease))
-    return;
+  const TransactionControl statement = ParseTransactionControl(sql);
+  if (statement.IsCommitOrRollback() || (status && statement.kind == Kind::kRelease)) return;
   state_ = State::kAborted;
-  error_code_ = "SQLITE_ABORT";
-  cause_ = status ? "an earlier statement"
-                  : fmt::format("an earlier error ({}: {})", status.error().code,
-                                status.error().message.substr(0, kMaxCauseBytes));
+  abort_ = {status ? "an earlier statement"
+                   : fmt::format("an earlier error ({}: {})", status.error().code,
+                                 status.error().message.substr(0, kMaxCauseBytes))};
 }
 
-void TransactionTracker::RecordConflict() {
+void TransactionTracker::RecordAbort(AbortCause cause) {
   state_ = State::kAborted;
-  error_code_ = "SQLITE_BUSY_SNAPSHOT";
-  cause_ = "a conflict (a later commit has changed its results, so repeat it)";
-  has_unreported_conflict_ = true;
+  abort_ = std::move(cause);
+  has_unreported_conflict_ = abort_.is_conflict;
   savepoint_sql_.clear();
 }
 
@@ -107,14 +78,15 @@ void TransactionTracker::ClearFailedCommit() {
 }
 
 void TransactionScanner::AddStatement(std::string_view sql, bool is_conditional) {
-  const ControlStatement statement = ParseControlStatement(sql);
-  const std::optional<size_t> name_hash =
-      statement.savepoint_name.transform(std::hash<std::string>());
-  if (statement.kind == Kind::kCommit || statement.kind == Kind::kRollback) {
+  const TransactionControl statement = ParseTransactionControl(sql);
+  std::optional<size_t> name_hash;
+  if (statement.kind >= Kind::kSavepoint)
+    name_hash = std::hash<std::string>()(NormalizeSavepointName(statement));
+  if (statement.IsCommitOrRollback()) {
     *this = TransactionScanner(/*may_be_in_transaction=*/false);
   } else if (levels_.size() == kMaxDepth) {
     return;
-  } else if (BeginsTransaction(sql)) {
+  } else if (statement.kind == Kind::kBegin || statement.kind == Kind::kSavepoint) {
     levels_.push_back({name_hash, IsTransactionOpen() || !is_conditional});
   } else if (name_hash) {
     const bool is_release = statement.kind == Kind::kRelease;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sql/connection.h"
 #include "sql/sqlite_api.h"
 #include "sql/statement_kind.h"
 
@@ -14,7 +15,7 @@ class TransactionTracker {
   // Whether the next statement must pass through InterceptStatement().
   bool InterceptsStatements() const { return state_ != State::kNormal; }
 
-  // Whether no statement has followed RecordConflict().
+  // Whether no statement has followed the RecordAbort() of a conflict.
   bool HasUnreportedConflict() const { return has_unreported_conflict_; }
 
   enum class Action : uint8_t {
@@ -32,7 +33,9 @@ class TransactionTracker {
   void RecordTransactionEnd(std::string_view sql, const SqlStatus& status);
 
   // Aborts a concurrent transaction, which SQLite no longer has.
-  void RecordConflict();
+  void RecordAbort(AbortCause cause);
+  // Requires IsAborted().
+  const AbortCause& GetAbortCause() const { return abort_; }
 
   // Stops accepting the ROLLBACK that can follow the failed COMMIT of an aborted transaction.
   void ClearFailedCommit();
@@ -43,10 +46,7 @@ class TransactionTracker {
   enum class State : uint8_t { kNormal, kAborted, kCommitFailed };
 
   State state_ = State::kNormal;
-  // The error that aborted the transaction.
-  std::string cause_;
-  // The code of its statements' errors.
-  const char* error_code_ = nullptr;
+  AbortCause abort_;
   bool has_unreported_conflict_ = false;
   // The SAVEPOINT statement that began the transaction. Empty if BEGIN did, or if a nested
   // savepoint has reused the name.

@@ -1,56 +1,13 @@
 #include <absl/strings/str_join.h>
 
-#include "tests/database/test_cluster.h"
+#include "tests/database/transaction_fixture.h"
 
 namespace wakedb {
 namespace {
 
-using Client = TestCluster::Client;
+using namespace transaction_fixture;
 
-const std::string kInsertReturning = "INSERT INTO items(value) VALUES (0) RETURNING id";
-const std::string kReadFirst = "SELECT value FROM items WHERE id = 1";
-const std::string kReadSecond = "SELECT value FROM items WHERE id = 2";
 constexpr Duration kLogDelay = 400ms;
-
-// The items 1 and 2 have the value 0.
-void RunWithItems(const std::function<void(TestCluster&)>& test, TestClusterOptions options = {}) {
-  options.nodes_per_region = 1;
-  RunWithCluster(options, [&](TestCluster& cluster) {
-    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
-    ASSERT_OK(cluster.ExecuteSql("us-0", {"INSERT INTO items VALUES (1, 0), (2, 0)"}));
-    test(cluster);
-  });
-}
-
-int64_t QueryInteger(Client& client, const std::vector<std::string>& statements,
-                     const Freshness& freshness = {}) {
-  const Result<QueryResult> result = client.ExecuteSql(statements, freshness);
-  EXPECT_OK(result);
-  return result ? result->GetInteger() : -1;
-}
-
-int64_t QueryInteger(TestCluster& cluster, const std::string& sql) {
-  Client client(cluster, "us-0", "db");
-  return QueryInteger(client, {sql});
-}
-
-std::string GetErrorCode(Client& client, const std::string& sql) {
-  const Result<QueryResult> result = client.SendRequest({MakeProgram({sql})});
-  return result ? result->steps.at(0).error_code : result.error().message;
-}
-
-// If it is, this waits for the idle timeout of the lock's transaction.
-bool IsWriteLockHeld(TestCluster& cluster) {
-  const TimePoint start_time = GetTime();
-  EXPECT_OK(cluster.ExecuteSql("us-0", {"BEGIN IMMEDIATE", "ROLLBACK"}));
-  return GetTime() - start_time > 1s;
-}
-
-void SetConcurrentMode(TestCluster& cluster) {
-  ASSERT_OK(cluster.CallAdministration(
-      "us-0", &Administration::UpdateDatabase, "db",
-      DatabaseSettings{.transaction_mode = TransactionMode::kConcurrent}));
-}
 
 // Starts commits that stay unconfirmed for kLogDelay.
 class SlowCommits {
@@ -481,23 +438,6 @@ TEST(ConcurrentTransaction, FirstOfAPrimarySkipsTheRowidOfAnUnconfirmedInsert) {
     EXPECT_EQ(QueryInteger(client, {"BEGIN CONCURRENT", kInsertReturning}), 4);
     EXPECT_OK(client.ExecuteSql({"COMMIT"}));
   });
-}
-
-constexpr Duration kRoundTrip = 200ms;
-
-// The database is concurrent, and "eu-0" has a replica with rowids for `items`.
-void RunWithReplica(const std::function<void(TestCluster&)>& test) {
-  const auto warm_and_run = [&](TestCluster& cluster) {
-    SetConcurrentMode(cluster);
-    for (int index = 0; index < 5; ++index) {
-      Client client(cluster, "eu-0", "db");
-      ASSERT_OK(client.ExecuteSql({"BEGIN IMMEDIATE", kInsertItem}));
-      ASSERT_OK(client.ExecuteSql({"DELETE FROM items WHERE id > 2", "COMMIT"}));
-      SleepFor(500ms);
-    }
-    test(cluster);
-  };
-  RunWithItems(warm_and_run, {.regions = {"us", "eu"}, .region_round_trip = kRoundTrip});
 }
 
 TEST(ReplicaTransaction, OnlyTheProofAndTheCommitCrossRegions) {

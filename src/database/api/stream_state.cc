@@ -3,27 +3,27 @@
 #include <algorithm>
 
 #include "sql/program_effects.h"
-#include "sql/tokenizer.h"
+#include "sql/transaction_control.h"
 
 namespace wakedb {
 namespace {
 
 using enum TransactionPhase;
+using ControlKind = TransactionControl::Kind;
 
 bool HasOnlySteps(const Program& program, Step::Kind kind) {
   return std::ranges::all_of(program.steps, [&](const Step& step) { return step.kind == kind; });
 }
 
-bool StartsWithKeyword(const Program& program, std::string_view keyword) {
+bool StartsWithControl(const Program& program, ControlKind kind) {
   return !program.steps.empty() && program.steps.front().kind != Step::Kind::kDescribe &&
-         Tokenizer(program.steps.front().sql).ReadFirstToken() == keyword;
+         ParseTransactionControl(program.steps.front().sql).kind == kind;
 }
 
 bool MayRepeatCommit(TransactionPhase phase, const Program& program) {
-  if (phase == kEndedInDoubt)
-    return StartsWithKeyword(program, "COMMIT") || StartsWithKeyword(program, "END");
+  if (phase == kEndedInDoubt) return StartsWithControl(program, ControlKind::kCommit);
   return phase == kInDoubt && AnalyzeEffects(program).may_end_transaction &&
-         !StartsWithRollback(program) && !StartsWithKeyword(program, "BEGIN");
+         !StartsWithRollback(program) && !StartsWithControl(program, ControlKind::kBegin);
 }
 
 std::unexpected<Error> MakeLostStateError() {
@@ -56,7 +56,8 @@ Result<StreamAction> StreamState::SelectAction(const Program& program) const {
   }
   // The client's ROLLBACK may have been lost too. But a driver that has lost its baton also wraps
   // a batch of the old transaction in BEGIN and COMMIT.
-  if (StartsWithKeyword(program, "BEGIN") && !AnalyzeEffects(program).may_end_transaction)
+  if (StartsWithControl(program, ControlKind::kBegin) &&
+      !AnalyzeEffects(program).may_end_transaction)
     return StreamAction::kEndAndExecute;
   return MakeError(ErrorCode::kStreamExpired,
                    "the statement was not run, because the client lost its stream inside a "

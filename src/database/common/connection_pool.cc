@@ -74,8 +74,13 @@ Result<SqlConnectionPool::ReadOutcome> SqlConnectionPool::TryWarmRead(
     ExecutionContext attempt = context;
     attempt.may_stop_at_miss = true;
     RETURN_IF_ERROR((*connection)->ExecuteProgram(program, attempt));
-    ReleaseWarmConnection(*std::move(connection));
     const std::optional<PageMiss>& miss = attempt.miss;
+    // The caller must see that the transaction is open, so it repeats the program.
+    if (!miss && (*connection)->IsInTransaction()) {
+      context.results.clear();
+      return ReadOutcome::kNotTried;
+    }
+    ReleaseWarmConnection(*std::move(connection));
     if (!miss) return ReadOutcome::kFinished;
     if (!miss->is_lookup || miss_count == kMaxLookupMissCount) return ReadOutcome::kMissed;
     RETURN_IF_ERROR(charge.GrowTo(1));

@@ -74,7 +74,8 @@ class CpuIsolation::MeteredHost final : public TransactionHost {
                              context_.results,
                              context_.result_sink ? &result_sink : nullptr,
                              context_.is_read_only,
-                             context_.inputs};
+                             context_.inputs,
+                             context_.locks_at_begin};
     const WorkScope scope(current_work_tag);  // Restores the class of a long program.
     Status status = function(context);
     ChargeElapsedTime();

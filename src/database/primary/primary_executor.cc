@@ -86,7 +86,8 @@ Result<QueryAnswer> PrimaryExecutor::ExecuteOnBinding(SessionBinding binding,
       !query.envelope.is_stateless_read && binding.primary->GetPolicy().is_read_only
           ? ExecuteWithoutWrites(node_, index_rebuilder_, binding, query)
           : ExecuteOnPrimary(node_, index_rebuilder_, binding, query);
-  if (answer && binding.HasState()) {
+  // The session repeats a stateless read that has left a transaction open.
+  if (answer && binding.HasState() && !query.envelope.is_stateless_read) {
     binding.may_have_temporary_state |=
         AnalyzeEffects(query.request.program).may_create_temporary_state;
     // The connection of a failed COMMIT only awaits a ROLLBACK, which may never come.

@@ -41,7 +41,6 @@ class PrimaryTransactionHost final : public TransactionHost, public RowidSource 
   Status CommitWrite(WriteSet& write_set) override;
   Status FinishTimeSlice(Duration virtual_cpu_time) override;
   FormatLevel GetFormatLevel() const override { return node_.GetFormatLevel(); }
-  size_t GetMaxSqlBytes() const { return node_.options.sql.max_sql_bytes; }
   Status HandleStaleIndex(StaleIndexUse use) override;
   void ReportRebuildFailure(std::string_view index_name, std::string_view error_code) override;
 

@@ -114,8 +114,8 @@ Status ProgramScheduler::ExecuteOnConnection(ExecutionContext& context) {
                                      ? pool.AcquireSpareConnection()
                                      : pool.AcquireConnection(!query_.envelope.is_stateless_read));
   }
-  Status status = upgrade_ ? upgrade_->ReplayLog(*connection, context, host_) : Status();
-  if (status) status = connection->ExecuteProgram(*program_, context);
+  Status status = upgrade_ ? upgrade_->ExecuteProgram(*program_, *connection, context, host_)
+                           : connection->ExecuteProgram(*program_, context);
   // A transaction that stays open needs the lock, because the client sees its results.
   if (status && optimistic_ && !optimistic_->RetainWriteLock() && connection->IsBoundToSession()) {
     status = RollBackTransaction(*connection, context);
@@ -128,7 +128,7 @@ Status ProgramScheduler::ExecuteOnConnection(ExecutionContext& context) {
   // Neither the connection nor the write lock is held while the log confirms a commit.
   if (!connection->IsBoundToSession()) {
     pool.ReleaseConnection(std::exchange(connection, nullptr), validator_.HasCommitted());
-  } else if (query_.request.closes_session || query_.envelope.is_stateless_read) {
+  } else if (query_.request.closes_session) {
     connection.reset();
   }
   return {};

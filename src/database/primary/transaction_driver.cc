@@ -105,15 +105,12 @@ Status TransactionDriver::ExecuteAfterUpgrade(ExecutionContext& context) {
   if (binding_.concurrent->GetLog().programs.empty()) {
     binding_.concurrent.reset();
     StartShadow();
-    return scheduler_.ExecuteProgram(context, MakeBeginImmediate(query_.request.program));
+    context.locks_at_begin = true;
+    return scheduler_.ExecuteProgram(context, query_.request.program);
   }
   // Its reservations last until the upgrade has used them.
   const std::unique_ptr<ConcurrentTransaction> concurrent = std::move(binding_.concurrent);
-  // A transaction without a write is serialized at its snapshot, so its end needs no validation.
-  const TransactionLog empty_log;
-  const bool needs_log = concurrent->HasWritten() ||
-                         !StartsWithTransactionEnd(query_.request.program, host_.GetMaxSqlBytes());
-  TransactionUpgrade upgrade(needs_log ? concurrent->GetLog() : empty_log, concurrent->GetAge());
+  TransactionUpgrade upgrade(*concurrent);
   Status status = scheduler_.ExecuteProgram(context, query_.request.program, &upgrade);
   upgrade.RecordOutcome(primary_.GetStarvationDetector());
   return status;

@@ -2,7 +2,7 @@
 
 #include "base/metrics.h"
 #include "database/transaction/replay.h"
-#include "database/transaction/transaction_program.h"
+#include "sql/transaction_control.h"
 
 namespace wakedb {
 namespace {
@@ -13,24 +13,56 @@ prometheus::Counter& RegisterUpgradeCounter(const std::string& outcome) {
                          {{"outcome", outcome}});
 }
 
+// Runs `program` in an empty transaction. Returns false, and has had no effect, unless SQLite has
+// ended that transaction in the first statement.
+Result<bool> TryEndWithoutReads(const Program& program, Connection& connection,
+                                ExecutionContext& context) {
+  // This only spares other programs the attempt.
+  if (program.steps.empty() || !IsCommitOrRollback(program.steps.front().sql)) return false;
+  PortableState initial_state = context.state;
+  RETURN_IF_ERROR(ExecuteControlStatement("BEGIN", connection, context));
+  ExecutionContext attempt = context;
+  attempt.must_end_transaction = true;
+  RETURN_IF_ERROR(connection.ExecuteProgram(program, attempt));
+  if (!attempt.must_end_transaction) return true;
+  RETURN_IF_ERROR(RollBackTransaction(connection, context));
+  if (connection.IsInTransaction())
+    return MakeError(ErrorCode::kInternal, "cannot roll back an empty transaction");
+  context.state = std::move(initial_state);
+  context.results.clear();
+  return false;
+}
+
 }  // namespace
+
+Status TransactionUpgrade::ExecuteProgram(const Program& program, Connection& connection,
+                                          ExecutionContext& context, PrimaryTransactionHost& host) {
+  equivalent_count_.reset();
+  if (const std::optional<AbortCause>& cause = transaction_.GetAbortCause()) {
+    connection.EnterAbortedState(*cause);
+    return connection.ExecuteProgram(program, context);
+  }
+  // A transaction that ends without a write is serialized at its snapshot.
+  if (!transaction_.HasWritten()) {
+    ASSIGN_OR_RETURN(const bool has_ended, TryEndWithoutReads(program, connection, context));
+    if (has_ended) return {};
+  }
+  RETURN_IF_ERROR(ReplayLog(connection, context, host));
+  return connection.ExecuteProgram(program, context);
+}
 
 Status TransactionUpgrade::ReplayLog(Connection& connection, ExecutionContext& context,
                                      PrimaryTransactionHost& host) {
-  equivalent_count_.reset();
-  if (log_.programs.empty()) return ExecuteControlStatement("BEGIN", connection, context);
   PortableState state = log_.initial_state;
   std::string results;
-  const ExecutionContext replay_context{context.host, context.read_context, state, results};
+  ExecutionContext replay_context{context.host, context.read_context, state, results};
+  replay_context.locks_at_begin = true;
   const auto adopt_rowid = std::bind_front(&PrimaryTransactionHost::AdoptRowid, &host);
-  const Program first_program = MakeBeginImmediate(log_.programs.front().program);
   size_t count = 0;
   for (; count < log_.programs.size(); ++count) {
-    const RecordedProgram& recorded = log_.programs[count];
     ASSIGN_OR_RETURN(const bool is_equivalent,
-                     ReplayProgram(count == 0 ? first_program : recorded.program, recorded,
-                                   connection, replay_context, adopt_rowid));
-    if (!is_equivalent) break;
+                     ReplayProgram(log_.programs[count], connection, replay_context, adopt_rowid));
+    if (!is_equivalent || !connection.IsInTransaction()) break;
   }
   equivalent_count_ = count;
   if (count == log_.programs.size()) {
@@ -43,7 +75,8 @@ Status TransactionUpgrade::ReplayLog(Connection& connection, ExecutionContext& c
   if (connection.IsInTransaction())
     return MakeError(ErrorCode::kInternal, "cannot roll back a transaction after its conflict");
   ResetTransactionPragmas(context.state.pragmas);
-  connection.EnterConflictState();
+  connection.EnterAbortedState(
+      {"a conflict (a later commit has changed its results, so repeat it)", /*is_conflict=*/true});
   return {};
 }
 

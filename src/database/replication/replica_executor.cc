@@ -132,6 +132,7 @@ Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, FormatLevel format_level
     if (outcome == SqlConnectionPool::ReadOutcome::kMissed && !may_fetch) return MakeMissError();
     ASSIGN_OR_RETURN(auto connection, pool.AcquireConnection());
     RETURN_IF_ERROR(connection->ExecuteProgram(request.program, metered));
+    answer.response.is_in_transaction = connection->IsInTransaction();
     if (!connection->IsBoundToSession()) pool.ReleaseConnection(std::move(connection));
     return {};
   };

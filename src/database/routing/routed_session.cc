@@ -3,6 +3,7 @@
 #include "base/error_effect.h"
 #include "sql/pragmas.h"
 #include "sql/program_effects.h"
+#include "sql/transaction_control.h"
 
 namespace wakedb {
 namespace {
@@ -180,7 +181,19 @@ class RoutedSession final : public Session {
     envelope_.freshness = request.freshness;
     RETURN_IF_ERROR(RaiseRequiredToken(request.observed_token));
     RETURN_IF_ERROR(RaiseRequiredToken(token_));
-    return router_.RouteQuery(envelope_, request, result_sink);
+    Result<QueryAnswer> answer = router_.RouteQuery(envelope_, request, result_sink);
+    if (!answer || !envelope_.is_stateless_read) return answer;
+    // The guest is not trusted, and could report a transaction that no step has begun.
+    const auto begins = [](const Step& step) { return BeginsTransaction(step.sql); };
+    if (!std::exchange(answer->response.is_in_transaction, false) ||
+        std::ranges::none_of(request.program.steps, begins))
+      return answer;
+    // Its COMMIT or ROLLBACK has failed, and no node keeps the connection of a stateless read.
+    envelope_.is_stateless_read = false;
+    if (!has_streamed_) return router_.RouteQuery(envelope_, request, result_sink);
+    return MakeError(ErrorCode::kStreamExpired,
+                     "the cursor's transaction was rolled back, because its COMMIT or ROLLBACK "
+                     "failed");
   }
 
   Status RaiseRequiredToken(const std::optional<CommitToken>& token) {

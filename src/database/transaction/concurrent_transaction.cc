@@ -5,13 +5,13 @@
 namespace wakedb {
 namespace {
 
-// The sender's instance has a reference.
-template <typename Log = TransactionLog>
 struct TransferredLog {
-  Log log;
+  TransactionLog log;
   Duration age{};
+  std::optional<AbortCause> abort_cause;
 
   WAKEDB_FIELDS(log, age)
+  WAKEDB_FIELDS_V5(abort_cause)
 };
 
 }  // namespace
@@ -80,6 +80,7 @@ Result<ConcurrentTransaction::Outcome> ConcurrentTransaction::TryExecuteQuery(
       {program, std::move(inputs.GetRecording()), checksum.GetValue(), is_read_only, has_streamed});
   has_used_snapshot_ |= outline.uses_snapshot;
   has_written_ = writes;
+  abort_cause_ = connection.GetAbortCause();
   return kOpen;
 }
 
@@ -115,12 +116,13 @@ Result<bool> ConcurrentTransaction::TryMoveToSnapshot(SnapshotRef snapshot,
 }
 
 std::string ConcurrentTransaction::SerializeLog() const {
-  return SerializeValue(TransferredLog<const TransactionLog&>{GetLog(), GetAge()});
+  return SerializeValue(TransferredLog{GetLog(), GetAge(), abort_cause_}, format_level_);
 }
 
 Status ConcurrentTransaction::RestoreLog(std::string_view bytes) {
-  ASSIGN_OR_RETURN(auto transferred, DeserializeValue<TransferredLog<>>(bytes, "transaction log"));
+  ASSIGN_OR_RETURN(auto transferred, DeserializeValue<TransferredLog>(bytes, "transaction log"));
   start_time_ -= std::clamp<Duration>(transferred.age, 0s, 1h);
+  abort_cause_ = std::move(transferred.abort_cause);
   recorder_ = TransactionRecorder(std::move(transferred.log.initial_state));
   for (RecordedProgram& recorded : transferred.log.programs) {
     const bool is_first = GetLog().programs.empty();

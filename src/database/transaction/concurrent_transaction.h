@@ -56,6 +56,8 @@ class ConcurrentTransaction {
   const TransactionLog& GetLog() const { return recorder_.GetLog(); }
   // Whether its log has a statement that may write.
   bool HasWritten() const { return has_written_; }
+  // Set once SQLite has rolled it back. It can then no longer commit.
+  const std::optional<AbortCause>& GetAbortCause() const { return abort_cause_; }
   Duration GetAge() const { return GetTime() - start_time_; }
   size_t GetMemoryBytes() const { return execution_->GetConnection()->GetMemoryBytes(); }
 
@@ -78,6 +80,7 @@ class ConcurrentTransaction {
   bool is_linearizable_ = false;
   bool has_used_snapshot_ = false;
   bool has_written_ = false;
+  std::optional<AbortCause> abort_cause_;
 };
 
 }  // namespace wakedb

@@ -56,8 +56,7 @@ Result<bool> PrivateTransaction::ReplayPrograms(std::span<const RecordedProgram>
   bool is_equivalent = true;
   RETURN_IF_ERROR(RunOnConnection(call, nullptr, [&](ExecutionContext& context) -> Status {
     for (const RecordedProgram& recorded : programs) {
-      ASSIGN_OR_RETURN(is_equivalent, ReplayProgram(recorded.program, recorded, *connection_,
-                                                    context, choose_rowid));
+      ASSIGN_OR_RETURN(is_equivalent, ReplayProgram(recorded, *connection_, context, choose_rowid));
       if (!is_equivalent) break;
     }
     return {};

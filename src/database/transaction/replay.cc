@@ -66,9 +66,8 @@ class ReplayedInputs final : public InputSource {
 
 }  // namespace
 
-Result<bool> ReplayProgram(const Program& program, const RecordedProgram& recorded,
-                           Connection& connection, const ExecutionContext& context,
-                           RowidPolicy choose_rowid) {
+Result<bool> ReplayProgram(const RecordedProgram& recorded, Connection& connection,
+                           const ExecutionContext& context, RowidPolicy choose_rowid) {
   ReplayedInputs inputs(recorded.inputs, choose_rowid);
   ResultChecksum checksum;
   const ByteSink sink = [&](std::string_view events) {
@@ -82,8 +81,9 @@ Result<bool> ReplayProgram(const Program& program, const RecordedProgram& record
                                   context.results,
                                   recorded.is_streamed ? &sink : nullptr,
                                   recorded.is_read_only,
-                                  &inputs};
-  RETURN_IF_ERROR(connection.ExecuteProgram(program, replay_context));
+                                  &inputs,
+                                  context.locks_at_begin};
+  RETURN_IF_ERROR(connection.ExecuteProgram(recorded.program, replay_context));
   checksum.AddEvents(context.results);
   return checksum.GetValue() == recorded.result_checksum;
 }

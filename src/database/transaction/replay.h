@@ -11,11 +11,10 @@ namespace wakedb {
 using RowidPolicy =
     absl::FunctionRef<int64_t(const RowidRequest& request, const RowidChoice& recorded)>;
 
-// Runs `program` with the inputs of `recorded`, and returns whether it has the recorded results.
+// Runs the program of `recorded` with its inputs, and returns whether it has the recorded results.
 // They replace `context.results`. It uses the host and the session's state of `context`.
-Result<bool> ReplayProgram(const Program& program, const RecordedProgram& recorded,
-                           Connection& connection, const ExecutionContext& context,
-                           RowidPolicy choose_rowid);
+Result<bool> ReplayProgram(const RecordedProgram& recorded, Connection& connection,
+                           const ExecutionContext& context, RowidPolicy choose_rowid);
 
 // Discards the result of `sql`. `context` has the session's state.
 Status ExecuteControlStatement(std::string sql, Connection& connection,

@@ -1,7 +1,5 @@
 #include "database/transaction/transaction_program.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 
 #include "database/api/statement_hints.h"
@@ -22,9 +20,9 @@ void AddStatement(std::string_view sql, ProgramOutline& outline) {
   const bool has_ended = outline.may_commit || outline.may_roll_back;
   // @tursodatabase/serverless appends this query to each request.
   if (kind == kEmpty || (has_ended && sql == "SELECT 1")) return;
-  if (!NeedsSnapshot(kind) && IsCommitOrRollback(sql)) {
-    (Tokenizer(sql).ReadFirstToken() == "ROLLBACK" ? outline.may_roll_back : outline.may_commit) =
-        true;
+  if (kind == kEndTransaction) {
+    const bool commits = ParseTransactionControl(sql).kind == TransactionControl::Kind::kCommit;
+    (commits ? outline.may_commit : outline.may_roll_back) = true;
   } else if (has_ended || IsBegin(kind) || (IsWrite(kind) && !IsRowChange(kind))) {
     outline.is_regular = false;
   } else if (NeedsSnapshot(kind)) {
@@ -49,41 +47,10 @@ BeginKind ClassifyOpeningProgram(const Program& program) {
       !OutlineProgram(program, /*skips_begin=*/true).IsPlain()) {
     return BeginKind::kNone;
   }
-  Tokenizer tokenizer(first->sql);
-  tokenizer.ReadFirstToken();
-  const Token mode = tokenizer.ReadToken();
-  if (mode == "CONCURRENT") return BeginKind::kConcurrent;
-  return mode == "EXCLUSIVE" ? BeginKind::kExclusive : BeginKind::kDeferredOrImmediate;
-}
-
-Program MakeBeginImmediate(Program program) {
-  std::string& sql = std::ranges::find_if(program.steps, RunsSql)->sql;
-  if (ClassifyStatement(sql) == kBeginWrite) return program;
-  Tokenizer tokenizer(sql);
-  tokenizer.ReadFirstToken();
-  std::string_view rest = tokenizer.GetRemaining();
-  if (tokenizer.ReadToken() == "DEFERRED") rest = tokenizer.GetRemaining();
-  sql = "BEGIN IMMEDIATE " + std::string(rest);
-  return program;
-}
-
-bool StartsWithTransactionEnd(const Program& program, size_t max_sql_bytes) {
-  // A longer text could exceed the connection's memory limit.
-  constexpr size_t kMaxTextBytes = 4096;
-  if (program.steps.empty()) return false;
-  const Step& step = program.steps.front();
-  if (step.sql.size() >= std::min(max_sql_bytes, kMaxTextBytes)) return false;
-  // SQLite refuses a kExecute step with a second statement, and any step with a NUL.
-  std::string_view sql = step.sql;
-  if (step.kind == Step::Kind::kSequence) sql = sql.substr(0, sql.find(';'));
-  // Tokenizer skips some comments and white space that SQLite refuses, so only words qualify.
-  const auto is_plain = [](char character) {
-    return absl::ascii_isalpha(character) || std::string_view(" \t\r\n;").contains(character);
-  };
-  return RunsSql(step) && step.condition.empty() && step.positional_arguments.empty() &&
-         step.named_arguments.empty() && !step.sql.contains('\0') &&
-         std::ranges::all_of(sql, is_plain) && ClassifyStatement(sql) == kEndTransaction &&
-         ClassifyStatement(SkipStatement(sql)) == kEmpty;
+  using enum TransactionControl::BeginMode;
+  const TransactionControl::BeginMode mode = ParseTransactionControl(first->sql).begin_mode;
+  if (mode == kConcurrent) return BeginKind::kConcurrent;
+  return mode == kExclusive ? BeginKind::kExclusive : BeginKind::kDeferredOrImmediate;
 }
 
 bool RunsNoStatement(const Program& program) {

@@ -20,12 +20,7 @@ inline bool IsConcurrent(BeginKind kind, TransactionMode mode) {
   return kind == BeginKind::kConcurrent ||
          (kind == BeginKind::kDeferredOrImmediate && mode == TransactionMode::kConcurrent);
 }
-// Returns such a program with BEGIN IMMEDIATE instead.
-Program MakeBeginImmediate(Program program);
 
-// Whether the first statement of `program` is a COMMIT or ROLLBACK that is certain to end an open
-// transaction without a write.
-bool StartsWithTransactionEnd(const Program& program, size_t max_sql_bytes);
 // Whether `program` only describes statements or reads the autocommit flag.
 bool RunsNoStatement(const Program& program);
 
