@@ -1,7 +1,7 @@
-// A COMMIT, END or ROLLBACK that wakedb's tokenizer accepts and SQLite's refuses leaves a concurrent transaction open
-// without its recorded reads, so its later write overwrites another commit. In a read-only request it closes the
-// transaction although get_autocommit is false, so a later write survives ROLLBACK.
+// A COMMIT, END or ROLLBACK with a token that SQLite refuses must leave its transaction open, with its recorded
+// reads and its connection. Otherwise a later write overwrites another commit, or survives ROLLBACK.
 // CONTROL=1 uses syntax errors that both tokenizers refuse.
+// Bug id: txn-501.
 import { IS_CONTROL, reportVerdict, startCluster } from "../support/harness.js";
 import {
   createDatabase,
