@@ -112,6 +112,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Transactions that SQLite rolls back by itself](aborted-transactions.md)
 - [Migrations that deleted child rows](schema-migrations.md)
 - [One implementation of a migration](one-migration-implementation.md)
+- [Dumps whose rowids matter](dump-rowids.md)
 - [Checking an imported schema](import-schema-check.md)
 
 ## Clients and streams

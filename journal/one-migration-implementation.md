@@ -53,4 +53,4 @@ That is too noisy for more than "about a fifth slower", and a fleet was not meas
 
 `tests/cli/migration.test.js` runs 13 valid scripts with both line ends, 19 invalid ones and 60 seeded combinations, some truncated at a random byte, through both paths.
 It requires equal schemas and rows, no orphan, and no change after a refusal. Each of its three parts fails on the code before the change.
-23 variants of a migration file (other encodings, marks, line ends and white space) gave the same rows or the same error through both. Of 23 variants of a dump, none was misread.
+23 variants of a migration file (other encodings, marks, line ends and white space) gave the same rows or the same error through both, apart from one with two errors, of which each path named another. Of 23 variants of a dump, none was misread.

@@ -24,3 +24,14 @@ The regression script `known-38`, and the CR cases of `tests/cli/import.test.js`
 ## Cost
 
 None.
+
+## What was added later
+
+| Cut | Now |
+|---|---|
+| Inside a block comment | Refused by the import, the shell and a job |
+| Of a migration: inside a statement, before the first one, or inside Prisma's `-- RedefineTables` section | Refused ([client-508](client-508-truncated-migration-commits-fragment.md)) |
+| Of a dump, after an `INSERT` outside a transaction | Imported with a warning that names the last line. Every complete seed file gets it too, so it is no fix. |
+| Of a migration, between other statements | Applied. Under `set -o pipefail` the producer's failure shows, but only after the commit: download the file first. |
+
+Drizzle's rebuild cannot be checked like Prisma's. In a file with several rebuilds, it writes `PRAGMA foreign_keys=ON` only after the first.

@@ -8,5 +8,5 @@
 - **Rejected:** Checking every index would refuse one that deliberately covers only some rows, and a silent `'rebuild'` would add the other rows to it.
 - **What failed:** The first version took any listed column named `oid` or `rowid` for the rowid, and skipped the check.
 - **Cost:** An index with only some rows of such a table is refused even if no rowid has changed, because the dump does not show that.
-- **Remainder:** Nothing relates a contentless index, an R*Tree or a user's column to the table whose rowids it holds.
+- **Remainder:** Nothing relates a contentless index, an R*Tree or a user's column to the table whose rowids it holds: see [R6](R6-dump-renumbers-copied-rowids.md).
 - **Tests:** `import/dump-keeps-full-text-matches.js`, `tests/cli/import.test.js`.

@@ -33,6 +33,7 @@ struct DbOptions {
   std::optional<std::string> database_id;
   std::optional<std::string> new_name;
   std::string file_path;
+  DumpOptions dump;
   bool purges = false;
   bool drops_cache = false;
   bool drops_memory_cache = false;
@@ -105,7 +106,7 @@ Result<Json> ImportDatabase(NodeClient& client, const DbOptions& options) {
   if (!existing.HasError(ErrorCode::kNotFound)) return existing;
 
   std::optional<Result<ImportSource>> opened;
-  RunBlocking([&] { opened.emplace(ImportSource::OpenPath(options.file_path)); });
+  RunBlocking([&] { opened.emplace(ImportSource::OpenPath(options.file_path, options.dump)); });
   ASSIGN_OR_RETURN(ImportSource source, std::move(*opened));
   ProgressBar progress("Uploading", source.GetSize());
   Result<size_t> last_read = 0;
@@ -449,6 +450,8 @@ void AddDbCommand(CLI::App& app) {
   list_deleted->add_option("name", options->name, "List only those that had this name.");
   upload->add_option("file", options->file_path, "SQLite file, SQL dump, or - for a dump on stdin.")
       ->required();
+  upload->add_flag("--accept-new-rowids", options->dump.accepts_new_rowids,
+                   "Import a dump although it may have copies of the rowids that it omits.");
   download->add_option("file", options->file_path, "Path of the new file.")->required();
   download->add_flag("--force", options->overwrites, "Replace an existing file.");
   CLI::Option* const drop_cache = sleep->add_flag("--drop-cache", options->drops_cache,

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import { readdirSync, readFileSync, rmSync, symlinkSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -167,4 +168,70 @@ test("a dump is refused only if it renumbers the rows of a full-text index", asy
       .replaceAll('"My notes" VALUES', '"My notes"(oid, body) VALUES');
     cli.expectFailure("db import refused -", /index "search" does not match/, withOidColumn);
   }
+});
+
+test("a dump is refused if its schema shows other copies of the rowids that it omits", async (context) => {
+  const cli = await CommandLine.startWithCluster(context);
+  const makeScript = (key, definition, firstId) => `
+    CREATE TABLE "Shop's" (id ${key} PRIMARY KEY, name);
+    CREATE TABLE settings (name TEXT PRIMARY KEY); INSERT INTO settings VALUES ('a');
+    ${definition.before ?? ""}
+    INSERT INTO "Shop's" (rowid, name) VALUES (${firstId}, 'first'), (${firstId + 1}, 'second');
+    ${definition.after ?? ""}`;
+  const makeDump = (script, options = "") =>
+    cli.runProgram("sqlite3", [":memory:", script, `.dump ${options}`]);
+  const makeIndex = (module, columns, values) => ({
+    after: `CREATE VIRTUAL TABLE copies USING ${module};
+      INSERT INTO copies (${columns}) SELECT rowid, ${values} FROM "Shop's";`,
+    isComparable: true,
+  });
+  const makeTrigger = (table, body) => ({
+    before: `${table}; CREATE TRIGGER copy AFTER INSERT ON "Shop's" BEGIN SELECT 1; ${body}; END;`,
+    isComparable: table.includes("VIRTUAL"),
+  });
+  let databaseCount = 0;
+  const importDump = (dump, flags = "") =>
+    cli.runWakedb(`db import shop${++databaseCount} -${flags}`, dump);
+  for (const definition of [
+    makeIndex("fts5(name, content='')", "rowid, name", "name"),
+    makeIndex("fts4(name, content='')", "docid, name", "name"),
+    makeIndex("rtree(id, low, high)", "id, low, high", "0, 1"),
+    makeTrigger("CREATE TABLE copies (shop)", "INSERT INTO copies VALUES (NEW._rowid_)"),
+    makeTrigger(
+      "CREATE VIRTUAL TABLE copies USING fts5(name)",
+      "INSERT OR REPLACE INTO copies (rowid, name) VALUES (new.rowid, new.name)",
+    ),
+    {
+      after: `CREATE TABLE copies AS SELECT rowid AS shop FROM "Shop's";
+        CREATE VIEW joined AS SELECT name FROM copies JOIN "Shop's" s ON s.rowid = shop;`,
+    },
+  ]) {
+    const script = makeScript("TEXT", definition, 5);
+    cli.expectFailure("db import refused -", /"copies" .*--preserve-rowids/, makeDump(script));
+    importDump(makeDump(script), " --accept-new-rowids");
+    importDump(makeDump(script, "--preserve-rowids"));
+    importDump(script);
+    importDump(makeDump(makeScript("INTEGER", definition, 5)));
+    if (definition.isComparable) importDump(makeDump(makeScript("TEXT", definition, 1)));
+  }
+  // These store no rowid.
+  for (const definition of [
+    makeTrigger(
+      "CREATE TABLE log (name)",
+      `UPDATE "Shop's" SET name = upper(name) WHERE rowid = new.rowid; INSERT INTO log VALUES (new.name)`,
+    ),
+    { after: `CREATE VIEW numbered AS SELECT rowid, name FROM "Shop's";` },
+    { after: "CREATE VIRTUAL TABLE unused USING fts5(name, content='');" },
+  ]) {
+    importDump(makeDump(makeScript("TEXT", definition, 5)));
+  }
+});
+
+test("import warns of a dump that ends with an INSERT outside a transaction", async (context) => {
+  const cli = await CommandLine.startWithCluster(context);
+  const importDump = (name, input) =>
+    spawnSync(cli.executable, ["db", "import", name, "-"], { ...cli.options, input });
+  const script = "CREATE TABLE t (x);\nINSERT INTO t VALUES (1);\n";
+  assert.match(importDump("autocommit", script).stderr, /^Warning: .* line 2/);
+  assert.equal(importDump("transaction", `BEGIN;\n${script}COMMIT;`).stderr, "");
 });

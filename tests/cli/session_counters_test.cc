@@ -25,6 +25,15 @@ TEST(SessionCountersTest, RefusesOnlyCallsOfLostFunctions) {
     EXPECT_OK(counters.CheckStatement(sql)) << sql;
 }
 
+TEST(SessionCountersTest, ChecksBytecodeOnlyWhileAValueIsLost) {
+  EXPECT_FALSE(LoseStreamAfter("SELECT 1").NeedsBytecodeCheck("SELECT * FROM v"));
+  const SessionCounters counters = LoseStreamAfter("DELETE FROM t");
+  EXPECT_TRUE(counters.NeedsBytecodeCheck("SELECT * FROM v"));
+  EXPECT_FALSE(counters.NeedsBytecodeCheck("COMMIT"));
+  EXPECT_FALSE(counters.CheckCall("changes(0)"));
+  EXPECT_OK(counters.CheckCall("last_insert_rowid(0)"));
+}
+
 TEST(SessionCountersTest, ValueThatWasNeverSetIsNotLost) {
   EXPECT_OK(LoseStreamAfter("SELECT 1").CheckStatement("SELECT changes(), total_changes()"));
   EXPECT_OK(LoseStreamAfter("DELETE FROM t").CheckStatement("SELECT last_insert_rowid()"));

@@ -7,7 +7,6 @@
 
 #include <thread>
 
-#include "cli/client/sql_dump.h"
 #include "cli/client/terminal_output.h"
 #include "http/url.h"
 #include "storage/database_header.h"
@@ -116,7 +115,7 @@ Result<ImportSource> OpenDatabaseFile(const std::string& given_path, StdioFile f
   return copy;
 }
 
-Result<ImportSource> BuildFromDump(FILE* file) {
+Result<ImportSource> BuildFromDump(FILE* file, const DumpOptions& options) {
   struct stat status{};
   fstat(fileno(file), &status);
   ProgressBar progress("Loading", status.st_size);
@@ -127,7 +126,7 @@ Result<ImportSource> BuildFromDump(FILE* file) {
     return size;
   };
   ASSIGN_OR_RETURN(StdioFile database_file, CreateTemporaryFile());
-  RETURN_IF_ERROR(LoadSqlDump(read_dump, database_file.get()));
+  RETURN_IF_ERROR(LoadSqlDump(read_dump, database_file.get(), options));
   return ImportSource(std::move(database_file));
 }
 
@@ -138,13 +137,13 @@ bool HasSqliteHeader(FILE* file) {
 
 }  // namespace
 
-Result<ImportSource> ImportSource::OpenPath(const std::string& path) {
-  if (path == "-") return BuildFromDump(stdin);
+Result<ImportSource> ImportSource::OpenPath(const std::string& path, const DumpOptions& options) {
+  if (path == "-") return BuildFromDump(stdin, options);
   StdioFile file(fopen(path.c_str(), "re"));
   if (!file) return MakeFileError("open", path);
   Result<ImportSource> source = HasSqliteHeader(file.get())
                                     ? OpenDatabaseFile(path, std::move(file))
-                                    : BuildFromDump(file.get());
+                                    : BuildFromDump(file.get(), options);
   if (!source) source.error().message.insert(0, path + ": ");
   return source;
 }

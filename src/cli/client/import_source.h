@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "cli/client/local_file.h"
+#include "cli/client/sql_dump.h"
 
 namespace wakedb {
 
@@ -12,7 +13,7 @@ class ImportSource {
   // `path` is a SQLite file, a SQL dump, or "-" for a dump on stdin. The result has the commits of
   // a -wal file and lacks the uncommitted changes of a hot -journal. Nothing beside `path` is
   // created or modified. Blocks the thread.
-  static Result<ImportSource> OpenPath(const std::string& path);
+  static Result<ImportSource> OpenPath(const std::string& path, const DumpOptions& options);
 
   explicit ImportSource(StdioFile file);
 

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <termios.h>
 #include <unistd.h>
 
@@ -19,6 +20,8 @@ namespace {
 
 constexpr int kHistoryLength = 1000;
 constexpr int kPollTimeoutMs = 200;
+// In canonical mode, Linux discards the further bytes of a line.
+constexpr int kMaxCanonicalLineBytes = 4095;
 
 std::atomic<bool> is_interrupted = false;
 termios initial_terminal_mode;
@@ -90,6 +93,28 @@ LineEditor::~LineEditor() {
   history_end(history_);
 }
 
+// The terminal truncates only a line that fills its whole buffer. Behind a complete line, it makes
+// the writer wait instead.
+Status LineEditor::CheckTypeahead() {
+  int pending_size = 0;
+  if (ioctl(STDIN_FILENO, FIONREAD, &pending_size) != 0 || pending_size < kMaxCanonicalLineBytes)
+    return {};
+  pending_input_.resize(kMaxCanonicalLineBytes);
+  const ssize_t size = read(STDIN_FILENO, pending_input_.data(), pending_input_.size());
+  if (size < 0) return MakeFileError("read", "the terminal");
+  pending_input_.resize(size);
+  if (size < kMaxCanonicalLineBytes || pending_input_.contains('\n')) return {};
+  // The rest of the statement must not reach the parent process as commands.
+  pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
+  while (poll(&input, 1, kPollTimeoutMs) > 0 &&
+         read(STDIN_FILENO, pending_input_.data(), pending_input_.size()) > 0) {
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "no input was run: the terminal has truncated a line to {} bytes before the "
+                   "shell started. Wait for the prompt, or pipe the script",
+                   kMaxCanonicalLineBytes);
+}
+
 LineEditor::Outcome LineEditor::ReadLine(std::string prompt, std::string& line) {
   prompt_ = std::move(prompt);
   is_interrupted = false;
@@ -122,15 +147,21 @@ char* LineEditor::GetPrompt(EditLine* editor) { return GetInstance(editor).promp
 int LineEditor::ReadCharacter(EditLine* editor, wchar_t* character) {
   std::mbstate_t state{};
   LineEditor& instance = GetInstance(editor);
-  for (bool is_first_byte = true; instance.pending_byte_ != 0 || instance.WaitForInput();
+  std::string& pending_input = instance.pending_input_;
+  for (bool is_first_byte = true; !pending_input.empty() || instance.WaitForInput();
        is_first_byte = false) {
-    char byte = std::exchange(instance.pending_byte_, 0);
-    if (byte == 0 && read(STDIN_FILENO, &byte, 1) != 1) return 0;
+    char byte = 0;
+    if (!pending_input.empty()) {
+      byte = pending_input.front();
+      pending_input.erase(0, 1);
+    } else if (read(STDIN_FILENO, &byte, 1) != 1) {
+      return 0;
+    }
     const size_t length = std::mbrtowc(character, &byte, 1, &state);
     if (length <= 1) return 1;
     if (length == static_cast<size_t>(-1)) {
       instance.has_invalid_utf8_ = true;
-      if (!is_first_byte) instance.pending_byte_ = byte;
+      if (!is_first_byte) pending_input.insert(0, 1, byte);
       *character = L'\ufffd';
       return 1;
     }

@@ -26,6 +26,10 @@ class LineEditor {
   LineEditor& operator=(const LineEditor&) = delete;
   ~LineEditor();
 
+  // Fails if the terminal may have truncated a line that was typed before the constructor, and then
+  // discards all pending input. Call it first.
+  Status CheckTypeahead();
+
   // `line` includes its newline. Input that is not UTF-8 stays invalid in it.
   Outcome ReadLine(std::string prompt, std::string& line);
 
@@ -42,8 +46,8 @@ class LineEditor {
   std::chrono::steady_clock::time_point next_tick_time_;
   std::string prompt_;
   bool has_invalid_utf8_ = false;
-  // The byte after an incomplete UTF-8 sequence, or 0.
-  char pending_byte_ = 0;
+  // Read from the terminal, and not yet passed to libedit.
+  std::string pending_input_;
   History* history_;
   EditLine* editor_;
 };

@@ -1,5 +1,7 @@
 #include "cli/client/session_counters.h"
 
+#include <functional>
+
 #include "sql/statement_kind.h"
 #include "sql/tokenizer.h"
 
@@ -26,12 +28,29 @@ bool CallsFunction(std::string_view sql, std::string_view name) {
 }  // namespace
 
 Status SessionCounters::CheckStatement(std::string_view sql) const {
+  return CheckFunctions(std::bind_front(CallsFunction, sql));
+}
+
+bool SessionCounters::NeedsBytecodeCheck(std::string_view sql) const {
+  const StatementKind kind = ClassifyStatement(sql);
+  return (is_rowid_lost_ || is_change_count_lost_ || is_total_lost_) &&
+         (kind == StatementKind::kQuery || IsRowChange(kind) || kind == StatementKind::kOtherWrite);
+}
+
+Status SessionCounters::CheckCall(std::string_view operand) const {
+  const Token function{operand.substr(0, operand.find('('))};
+  return CheckFunctions([&](std::string_view name) { return function == name; });
+}
+
+// `is_called` gets a name in upper case.
+Status SessionCounters::CheckFunctions(
+    absl::FunctionRef<bool(std::string_view name)> is_called) const {
   const std::tuple<bool, std::string_view, std::string_view> functions[] = {
       {is_rowid_lost_, "LAST_INSERT_ROWID", "query the rowid, or insert another row first"},
       {is_change_count_lost_, "CHANGES", "run another INSERT, UPDATE or DELETE first"},
       {is_total_lost_, "TOTAL_CHANGES", "restart the shell"}};
   for (const auto& [is_lost, name, advice] : functions) {
-    if (!is_lost || !CallsFunction(sql, name)) continue;
+    if (!is_lost || !is_called(name)) continue;
     return MakeError(ErrorCode::kInvalidArgument,
                      "the statement was not run: a failed request lost the value of {}(); {}",
                      absl::AsciiStrToLower(std::string(name)), advice);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string_view>
 
 #include "base/result.h"
@@ -12,6 +14,10 @@ class SessionCounters {
  public:
   // Fails if `sql` calls a function whose value is lost.
   Status CheckStatement(std::string_view sql) const;
+  // Whether a view, trigger, default or constraint can make `sql` call such a function.
+  bool NeedsBytecodeCheck(std::string_view sql) const;
+  // Fails if `operand`, the P4 of a function call in the output of EXPLAIN, names such a function.
+  Status CheckCall(std::string_view operand) const;
 
   // The first precedes the request. `has_rowid` says that the result's last_insert_rowid is not 0.
   void RecordAttempt(std::string_view sql);
@@ -19,6 +25,8 @@ class SessionCounters {
   void RecordLostStream();
 
  private:
+  Status CheckFunctions(absl::FunctionRef<bool(std::string_view name)> is_called) const;
+
   bool may_have_inserted_ = false;
   bool may_have_changed_ = false;
   bool is_rowid_lost_ = false;

@@ -183,6 +183,7 @@ Status Shell::RunPrompt(const std::string& database_name) {
     if (!session_.IsInTransaction() || idle_time <= kIdleTransactionTimeout)
       session_.SendKeepAlive();
   });
+  RETURN_IF_ERROR(editor.CheckTypeahead());
   // Reports a wrong URL, token or name. Without `editor`, a line pasted meanwhile could be
   // truncated.
   RETURN_IF_ERROR(session_.ExecuteStatement("SELECT 1"));

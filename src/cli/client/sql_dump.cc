@@ -85,7 +85,7 @@ Status CheckSchema(LocalDatabase& database) {
 
 }  // namespace
 
-Status LoadSqlDump(const ByteSource& source, FILE* database_file) {
+Status LoadSqlDump(const ByteSource& source, FILE* database_file, const DumpOptions& options) {
   ASSIGN_OR_RETURN(LinearMemory memory, LinearMemory::CreateMemory());
   LocalDatabase database(std::move(memory), database_file);
   StatementContext context;
@@ -93,6 +93,7 @@ Status LoadSqlDump(const ByteSource& source, FILE* database_file) {
   DumpRowids rowids;
   StatementSplitter splitter;
   size_t transaction_line_number = 0;
+  bool ends_with_autocommit_insert = false;
   std::string buffer(64 * kKiB, '\0');
   while (true) {
     ASSIGN_OR_RETURN(const size_t size, source(buffer));
@@ -107,6 +108,8 @@ Status LoadSqlDump(const ByteSource& source, FILE* database_file) {
       if (!database.IsInTransaction()) transaction_line_number = statement.line_number;
       RETURN_IF_ERROR(ExecuteStatement(database, statement, context));
       rowids.RecordStatement(statement.sql);
+      ends_with_autocommit_insert =
+          !database.IsInTransaction() && ClassifyStatement(statement.sql) == StatementKind::kInsert;
     }
   }
   const ScriptStatement last = splitter.TakeRemainder();
@@ -117,7 +120,14 @@ Status LoadSqlDump(const ByteSource& source, FILE* database_file) {
                      transaction_line_number);
   }
   RETURN_IF_ERROR(CheckSchema(database));
-  return rowids.CheckFullTextIndexes(database);
+  if (!options.accepts_new_rowids) RETURN_IF_ERROR(rowids.CheckCopies(database));
+  if (ends_with_autocommit_insert) {
+    fmt::print(stderr,
+               "Warning: the dump ends with the INSERT on line {}, outside a transaction, so "
+               "nothing shows that it is complete. Compare that line with its source.\n",
+               transaction_line_number);
+  }
+  return {};
 }
 
 }  // namespace wakedb

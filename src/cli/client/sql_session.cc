@@ -92,6 +92,7 @@ Result<Json> SqlSession::SendStatement(const std::string& sql, const Json& argum
   RETURN_IF_ERROR(std::exchange(keep_alive_status_, {}));
   RETURN_IF_ERROR(ValidateSqlText(sql));
   RETURN_IF_ERROR(counters_.CheckStatement(sql));
+  if (counters_.NeedsBytecodeCheck(sql)) RETURN_IF_ERROR(CheckBytecode(sql));
   counters_.RecordAttempt(sql);
   Json execute = {{"type", "execute"}, {"stmt", {{"sql", sql}, {"args", arguments}}}};
   if (!returns_rows) execute["stmt"]["want_rows"] = false;
@@ -102,6 +103,26 @@ Result<Json> SqlSession::SendStatement(const std::string& sql, const Json& argum
   Json& result = response.at("response").at("result");
   RecordSuccess(sql, result, was_in_transaction, is_in_transaction_);
   return std::move(result);
+}
+
+Status SqlSession::CheckBytecode(const std::string& sql) {
+  constexpr size_t kOpcodeIndex = 1;
+  constexpr size_t kOperandIndex = 5;
+  const bool was_in_transaction = is_in_transaction_;
+  ASSIGN_OR_RETURN(const Json response,
+                   SendRequest({{"type", "execute"}, {"stmt", {{"sql", "EXPLAIN " + sql}}}}));
+  if (response.contains("error")) {
+    // The statement fails to compile too, or is one that only the node parses, such as ALTER
+    // COLUMN.
+    if (response["error"].at("code") == "SQLITE_ERROR" && is_in_transaction_ == was_in_transaction)
+      return {};
+    return std::unexpected(MakeSqlError(response["error"], was_in_transaction));
+  }
+  for (const Json& row : response.at("response").at("result").at("rows")) {
+    if (row.at(kOpcodeIndex).value("value", "").contains("Func"))
+      RETURN_IF_ERROR(counters_.CheckCall(row.at(kOperandIndex).value("value", "")));
+  }
+  return {};
 }
 
 Result<Json> SqlSession::SendRequest(Json request) {

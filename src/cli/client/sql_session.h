@@ -62,6 +62,8 @@ class SqlSession {
  private:
   Result<NodeClient::Json> SendStatement(const std::string& sql, const NodeClient::Json& arguments,
                                          bool returns_rows);
+  // Fails if the compiled statement, with its views and triggers, reads a lost counter.
+  Status CheckBytecode(const std::string& sql);
   // Sends `request`, returns its StreamResult, and updates `is_in_transaction_`.
   Result<NodeClient::Json> SendRequest(NodeClient::Json request);
   void RecordSuccess(const std::string& sql, const NodeClient::Json& result,

@@ -12,7 +12,9 @@ const node = await cluster.addNode("a", "us");
 await cluster.requireAdmin(node, "PUT", "/databases/shop", {});
 await cluster.requireSql(node, "shop", [
   "CREATE TABLE customers (id INTEGER PRIMARY KEY)",
-  "CREATE TABLE orders (customer_id)",
+  "CREATE TABLE orders (customer_id DEFAULT (last_insert_rowid()))",
+  "CREATE VIEW newest AS SELECT last_insert_rowid() AS id",
+  "CREATE TRIGGER add_order INSTEAD OF DELETE ON newest BEGIN INSERT INTO orders VALUES (changes()); END",
 ]);
 const terminal = spawn(
   "script",
@@ -36,6 +38,10 @@ if (!IS_CONTROL) {
   await enterLine(insertOrderSql);
   await cluster.startNode(node);
   await waitUntilServing(node, "shop");
+  // These call the functions through a default, a view and a trigger.
+  await enterLine("INSERT INTO orders DEFAULT VALUES;");
+  await enterLine("INSERT INTO orders SELECT id FROM newest;");
+  await enterLine("DELETE FROM newest;");
 }
 await enterLine(insertOrderSql);
 await enterLine("INSERT INTO customers VALUES (8);");
