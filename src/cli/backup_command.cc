@@ -1,8 +1,11 @@
+#include <fmt/ranges.h>
+
 #include "base/identifiers.h"
 #include "cli/client/local_file.h"
 #include "cli/client/node_client.h"
 #include "cli/client/terminal_output.h"
 #include "cli/commands.h"
+#include "cli/lost_backups.h"
 #include "http/url.h"
 
 namespace wakedb {
@@ -18,7 +21,10 @@ struct BackupCommandOptions {
   std::optional<std::string> timestamp;
   std::optional<std::string> new_name;
   std::optional<std::string> region;
+  std::optional<std::string> cluster_id;
   bool is_confirmed = false;
+  bool is_forced = false;
+  bool is_dry_run = false;
   bool prints_json = false;
 };
 
@@ -33,12 +39,12 @@ Status PrintBackups(NodeClient& client, const BackupCommandOptions& options) {
       client.ListAllPages("/admin/v1/backups?limit=1000&name=" + EncodePercent(options.name),
                           "backups"));
   Json backups = Json::array();
-  std::vector<TableRow> rows{
-      {"NAME", "ID", "STATE", "PRIMARY_REGION", "CREATED_AT", "DELETED_AT", "SIZE"}};
+  std::vector<TableRow> rows{{"NAME", "ID", "STATE", "PRIMARY_REGION", "CREATED_AT", "DELETED_AT",
+                              "SIZE", "DATA_REGION", "CLUSTER"}};
   for (const Json& backup : all_backups) {
     // A damaged record has no region.
     if (options.region && backup.at("primary_region") != *options.region &&
-        backup.at("state") != "unknown")
+        backup.value("data_region", "") != *options.region && backup.at("state") != "unknown")
       continue;
     backups.push_back(backup);
     TableRow& row = rows.emplace_back();
@@ -49,8 +55,36 @@ Status PrintBackups(NodeClient& client, const BackupCommandOptions& options) {
       row.push_back(text.empty() ? "-" : text);
     }
     row.push_back(FormatByteCount(backup.at("size_bytes").get<uint64_t>()));
+    // A node of release 0.4.0 returns neither.
+    for (const char* field : {"data_region", "cluster"}) {
+      const std::string text = backup.value(field, "");
+      row.push_back(text.empty() ? "-" : text);
+    }
   }
   return PrintResult(options, backups, FormatTable(std::move(rows)));
+}
+
+Status PrintLostBackups(NodeClient& client, const BackupCommandOptions& options) {
+  const std::string region = options.region.value_or("");
+  RETURN_IF_ERROR(ValidateName("region", region));
+  ASSIGN_OR_RETURN(const Json backups,
+                   client.ListAllPages("/admin/v1/backups?limit=1000&probe=true", "backups"));
+  ASSIGN_OR_RETURN(const LostBackups lost, SelectLostBackups(backups, region, options.cluster_id));
+  std::string text;
+  for (const Json& backup : lost.backups) {
+    text +=
+        fmt::format("{} {} {}\n", backup.at("name").get<std::string>(),
+                    backup.at("id").get<std::string>(), backup.at("cluster").get<std::string>());
+  }
+  RETURN_IF_ERROR(PrintResult(options, lost.backups, text));
+  fmt::print(stderr, "wakedb: {} lost databases in region {}\n", lost.backups.size(), region);
+  for (const std::string& note : lost.notes)
+    fmt::print(stderr, "wakedb: {}\n", EscapeControlCharacters(note));
+  if (lost.ambiguous_names.empty()) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "these names are omitted, because each has several backups without a deletion: "
+                   "{}. Select their ids with `wakedb backup list NAME`",
+                   fmt::join(lost.ambiguous_names, ", "));
 }
 
 Status RestoreBackup(NodeClient& client, const BackupCommandOptions& options) {
@@ -70,14 +104,19 @@ Status RestoreBackup(NodeClient& client, const BackupCommandOptions& options) {
 
 Status DeleteBackup(NodeClient& client, const BackupCommandOptions& options) {
   RETURN_IF_ERROR(ValidateName("database", options.name));
-  if (!options.is_confirmed) {
+  if (!options.is_confirmed && !options.is_dry_run) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "this cannot be undone: give --yes to erase the backup of {}", options.name);
   }
-  ASSIGN_OR_RETURN(
-      const Json report,
-      client.SendJson("DELETE", fmt::format("/admin/v1/databases/{}/backup?id={}", options.name,
-                                            EncodePercent(options.database_id.value_or("")))));
+  std::string target = fmt::format("/admin/v1/databases/{}/backup?id={}", options.name,
+                                   EncodePercent(options.database_id.value_or("")));
+  if (options.cluster_id) target += "&cluster=" + EncodePercent(*options.cluster_id);
+  if (options.is_forced) target += "&force=true";
+  if (options.is_dry_run) target += "&dry_run=true";
+  ASSIGN_OR_RETURN(const Json report, client.SendJson("DELETE", target));
+  if (options.is_dry_run)
+    return PrintResult(options, report,
+                       fmt::format("The backup of {} can be erased\n", options.name));
   return PrintResult(options, report,
                      fmt::format("Erased the backup of {}{}\n", options.name,
                                  report.at("has_shared_layers").get<bool>()
@@ -99,12 +138,19 @@ void AddBackupCommand(CLI::App& app) {
     return command;
   };
   auto* const list = add_command("list", "List the backups in backup_store.", PrintBackups);
+  auto* const list_lost = add_command(
+      "list-lost", "Print the name, id and cluster of each lost database.", PrintLostBackups);
   auto* const restore = add_command("restore", "Create a database from a backup.", RestoreBackup);
   auto* const remove =
-      add_command("delete", "Erase the backup of a lost or deleted database.", DeleteBackup);
+      add_command("delete", "Erase the backup of a deleted or replaced database.", DeleteBackup);
 
   list->add_option("name", options->name, "List only those of databases with this name.");
-  AddOptionalText(*list, "--region", options->region, "List only those with this primary region.");
+  AddOptionalText(*list, "--region", options->region,
+                  "List only those with this primary or data region.");
+  AddOptionalText(*list_lost, "--region", options->region, "The region whose bucket is lost.")
+      ->required();
+  for (CLI::App* command : {list_lost, remove})
+    AddOptionalText(*command, "--cluster", options->cluster_id, "The id of the lost cluster.");
   for (CLI::App* command : {restore, remove}) {
     command->add_option("name", options->name, "Name of the backed-up database.")->required();
     AddOptionalText(*command, "--id", options->database_id, "Its id, from list.")
@@ -116,6 +162,8 @@ void AddBackupCommand(CLI::App& app) {
   AddOptionalText(*restore, "--timestamp", options->timestamp,
                   "Use the state at this RFC 3339 time.");
   remove->add_flag("-y,--yes", options->is_confirmed, "Confirm the erasure.");
+  remove->add_flag("--force", options->is_forced, "Also erase the only copy of a lost database.");
+  remove->add_flag("--dry-run", options->is_dry_run, "Only check that it can be erased.");
 }
 
 }  // namespace wakedb

@@ -7,6 +7,7 @@
 
 #include "cluster/heartbeat_reader.h"
 #include "runtime/sync.h"
+#include "store/checked_backup_store.h"
 #include "store/conditional_write_check.h"
 #include "store/delayed_store.h"
 #include "store/region_registry.h"
@@ -140,8 +141,9 @@ Result<RegionalStores> OpenCheckedStores(const ServeConfig& config, const Bucket
     ASSIGN_OR_RETURN(auto backend, CreateS3Store(*buckets.cache_bucket, connection_budget));
     options.storage.cache_store = CreateScheduledStore(std::move(backend), config.scheduler);
   }
+  std::shared_ptr<ObjectStore> backup_store;
   if (buckets.backup_bucket) {
-    ASSIGN_OR_RETURN(options.backup.store, OpenBackupStore(config, buckets, connection_budget));
+    ASSIGN_OR_RETURN(backup_store, OpenBackupStore(config, buckets, connection_budget));
   }
   ASSIGN_OR_RETURN(RegionalStores stores, OpenStores(config, buckets, connection_budget));
   stores.registry = std::make_shared<RegionRegistry>(stores, config.node.region);
@@ -156,6 +158,16 @@ Result<RegionalStores> OpenCheckedStores(const ServeConfig& config, const Bucket
   }
   RETURN_IF_ERROR(
       RunConcurrently(checks.size(), checks.size(), [&](size_t index) { return checks[index](); }));
+  if (backup_store) {
+    ASSIGN_OR_RETURN(options.backup.cluster.id,
+                     ReadClusterId(stores.GetStore(config.node.region),
+                                   {GetTime() + config.node.start_timeout}));
+    const S3StoreOptions& bucket = buckets.default_bucket;
+    options.backup.cluster.store_url = fmt::format("s3://{}/{}", bucket.bucket, bucket.prefix);
+    // After the other checks, which give this cluster's buckets their identities.
+    ASSIGN_OR_RETURN(options.backup.store,
+                     CreateCheckedBackupStore(backup_store, GetTime() + kRemoteCheckTimeout));
+  }
   return stores;
 }
 

@@ -164,8 +164,11 @@ Status CreateDatabase(const AdminRequest& request) {
   if (source) RETURN_IF_ERROR(request.CheckName(source->database_name));
   if (backup) {
     RETURN_IF_ERROR(request.CheckName(backup->database_name));
-    return request.SendDatabaseStatus(
-        201, request.BindClient()->RestoreBackup(request.database_name, *backup, settings));
+    ASSIGN_OR_RETURN(const DatabaseStatus status,
+                     request.BindClient()->RestoreBackup(request.database_name, *backup, settings));
+    // A restore revokes all earlier tokens.
+    SleepFor(request.authenticator.GetReissueDelay(request.database_name));
+    return request.SendDatabaseStatus(201, status);
   }
   return request.SendDatabaseStatus(
       201, source ? request.administration.ForkDatabase(request.database_name, *source, settings)
@@ -262,10 +265,14 @@ Status PurgeDeletedDatabases(const AdminRequest& request) {
 }
 
 Status ListBackups(const AdminRequest& request) {
-  ASSIGN_OR_RETURN(
-      const BackupListing listing,
-      ListPermittedEntries(request, &Administration::ListBackups, &BackupListing::backups));
-  SendJsonResponse(request.exchange, 200, FormatBackupListing(listing));
+  ASSIGN_OR_RETURN(const bool probes_databases, request.GetBooleanParameter("probe", false));
+  const auto list_page = [&](Administration& administration, const std::string& name,
+                             const std::string& cursor, size_t max_count) {
+    return administration.ListBackups(name, cursor, max_count, probes_databases);
+  };
+  ASSIGN_OR_RETURN(const BackupListing listing,
+                   ListPermittedEntries(request, list_page, &BackupListing::backups));
+  SendJsonResponse(request.exchange, 200, FormatBackupListing(listing, probes_databases));
   return {};
 }
 
@@ -274,8 +281,10 @@ Status DeleteBackup(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const auto database_id, ParseDatabaseId(request.FindParameter("id")));
   // The name alone could select the backup of the database that has replaced the lost one.
   if (!database_id) return MakeError(ErrorCode::kInvalidArgument, "the parameter id is required");
-  ASSIGN_OR_RETURN(const bool is_erased,
-                   request.BindClient()->DeleteBackup({request.database_name, database_id}));
+  BackupDeletion deletion{request.database_name, *database_id, request.FindParameter("cluster")};
+  ASSIGN_OR_RETURN(deletion.is_forced, request.GetBooleanParameter("force", false));
+  ASSIGN_OR_RETURN(deletion.is_dry_run, request.GetBooleanParameter("dry_run", false));
+  ASSIGN_OR_RETURN(const bool is_erased, request.BindClient()->DeleteBackup(deletion));
   SendJsonResponse(request.exchange, 200, fmt::format(R"({{"has_shared_layers":{}}})", !is_erased));
   return {};
 }
@@ -414,8 +423,8 @@ constexpr Route kRoutes[] = {
      {"primary_region", "max_size_bytes", "cache_policy", "transaction_mode", "settings"}},
     {"GET", "databases/*/export", ExportDatabase, {"raw"}},
     {"POST", "databases/*/verify", VerifyDatabase, {"history"}},
-    {"GET", "backups", ListBackups, {"name", "cursor", "limit"}},
-    {"DELETE", "databases/*/backup", DeleteBackup, {"id"}},
+    {"GET", "backups", ListBackups, {"name", "cursor", "limit", "probe"}},
+    {"DELETE", "databases/*/backup", DeleteBackup, {"id", "cluster", "force", "dry_run"}},
     {"GET", "jobs", ListJobs, {"cursor", "limit"}},
     {"POST", "jobs", StartJob},
     {"GET", "jobs/*", InspectJob},

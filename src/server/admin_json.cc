@@ -373,7 +373,7 @@ std::string FormatDeletedDatabaseListing(const DeletedDatabaseListing& listing) 
       {{"databases", std::move(databases)}, {"next_cursor", ConvertToJson(listing.next_cursor)}});
 }
 
-std::string FormatBackupListing(const BackupListing& listing) {
+std::string FormatBackupListing(const BackupListing& listing, bool has_probes) {
   OrderedJson backups = OrderedJson::array();
   for (const BackupDescription& backup : listing.backups) {
     backups.push_back({{"name", backup.name},
@@ -382,7 +382,12 @@ std::string FormatBackupListing(const BackupListing& listing) {
                        {"state", kBackupStateNames[std::to_underlying(backup.state)]},
                        {"size_bytes", backup.size_bytes},
                        {"created_at", FormatTimestamp(backup.creation_time)},
-                       {"deleted_at", FormatTimestamp(backup.deletion_time)}});
+                       {"deleted_at", FormatTimestamp(backup.deletion_time)},
+                       {"data_region", backup.data_region},
+                       {"cluster", backup.cluster.FormatId()},
+                       {"cluster_store", backup.cluster.store_url},
+                       {"local", backup.is_local}});
+    if (has_probes) backups.back()["unavailable_regions"] = backup.unavailable_regions;
   }
   return FormatJson(
       {{"backups", std::move(backups)}, {"next_cursor", ConvertToJson(listing.next_cursor)}});

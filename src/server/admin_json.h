@@ -40,7 +40,7 @@ std::string FormatRevocationReport(const std::optional<DatabaseStatus>& status,
                                    const std::optional<std::vector<Job>>& jobs);
 std::string FormatDatabaseListing(const DatabaseListing& listing, const ListingFilter& filter);
 std::string FormatDeletedDatabaseListing(const DeletedDatabaseListing& listing);
-std::string FormatBackupListing(const BackupListing& listing);
+std::string FormatBackupListing(const BackupListing& listing, bool has_probes);
 std::string FormatJob(const Job& job);
 std::string FormatJobListing(const JobListing& listing);
 std::string FormatPurgeReport(const std::vector<Job>& jobs);

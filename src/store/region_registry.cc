@@ -17,6 +17,7 @@ struct BucketIdentity {
   static constexpr ObjectFormat kFormat{"WKBI", 1};
 
   UniqueId bucket_id;
+  // Zero in a `backup_store`.
   UniqueId default_bucket_id;
 
   WAKEDB_FIELDS(bucket_id, default_bucket_id)
@@ -125,6 +126,12 @@ Result<UniqueId> RegionRegistry::ReadBucketId(ObjectStore& store, const StoreCon
   }
   ASSIGN_OR_RETURN(const auto identity,
                    ReadObject<BucketIdentity>(store, kBucketIdentityKey, context));
+  if (identity.default_bucket_id == UniqueId()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "object {} shows that the bucket of {} is a backup_store: use another bucket "
+                     "or prefix",
+                     kBucketIdentityKey, GetSettingName(store));
+  }
   Result<UniqueId> default_id = identity.bucket_id;
   if (&store != stores_.default_store.get())
     default_id = ReadBucketId(*stores_.default_store, context);
@@ -168,6 +175,29 @@ std::string RegionRegistry::GetSettingName(const ObjectStore& store) const {
       return "region_store." + region;
   }
   return "store";
+}
+
+Result<UniqueId> ReadClusterId(ObjectStore& store, const StoreContext& context) {
+  const auto identity = ReadObject<BucketIdentity>(store, kBucketIdentityKey, context);
+  if (identity.HasError(ErrorCode::kNotFound) || ReportDamage(identity)) return UniqueId();
+  RETURN_IF_ERROR(identity);
+  return identity->default_bucket_id;
+}
+
+Status ReserveBackupBucket(ObjectStore& backup_store, const StoreContext& context) {
+  auto identity = ReadObject<BucketIdentity>(backup_store, kBucketIdentityKey, context);
+  if (identity.HasError(ErrorCode::kNotFound)) {
+    RETURN_IF_ERROR(CreateObject(backup_store, kBucketIdentityKey,
+                                 EncodeObject(BucketIdentity{GenerateUniqueId()}), context));
+    identity = ReadObject<BucketIdentity>(backup_store, kBucketIdentityKey, context);
+  }
+  if (ReportDamage(identity)) return {};
+  RETURN_IF_ERROR(identity);
+  if (identity->default_bucket_id == UniqueId()) return {};
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "object {} shows that a cluster uses this bucket as its store or region_store: "
+                   "use another bucket or prefix",
+                   kBucketIdentityKey);
 }
 
 }  // namespace wakedb

@@ -46,4 +46,12 @@ class RegionRegistry {
   std::map<UniqueId, const ObjectStore*> stores_by_id_ ABSL_GUARDED_BY(mutex_);
 };
 
+// Returns the id of the default bucket of the cluster that uses `store`, or zero if the identity of
+// `store` is missing or damaged.
+Result<UniqueId> ReadClusterId(ObjectStore& store, const StoreContext& context);
+
+// Gives `backup_store` an identity without a default bucket, which no registry accepts. Fails with
+// kInvalidArgument if a cluster keeps its databases in that bucket.
+Status ReserveBackupBucket(ObjectStore& backup_store, const StoreContext& context);
+
 }  // namespace wakedb

@@ -49,6 +49,7 @@ TestCluster::TestCluster(Simulation& simulation, TestClusterOptions options)
     : simulation_(simulation), options_(std::move(options)) {
   if (options_.has_backup_store && !backup_store_)
     backup_store_ = CreateMemoryStore(options_.store_profile);
+  if (options_.has_backup_store) cluster_id_ = GenerateUniqueId();
   for (const std::string& region : options_.regions) {
     const bool is_shared = options_.shares_bucket && !buckets_.empty();
     buckets_[region] = is_shared ? buckets_.at(options_.regions.front()) : CreateMemoryStore();
@@ -146,6 +147,7 @@ Status TestCluster::InitializeNode(const std::string& node_id, Node& node) {
   if (options_.has_backup_store) {
     StoreSchedulerOptions scheduler_options = options_.store_scheduler;
     scheduler_options.bucket_name = "backup";
+    database.backup.cluster.id = cluster_id_;
     database.backup.store = CreateScheduledStore(
         CreateDelayedStore(backup_store_, options_.region_round_trip), scheduler_options);
   }

@@ -180,6 +180,7 @@ class TestCluster {
   std::map<std::string, std::shared_ptr<MemoryStore>> buckets_;
   std::map<std::string, std::shared_ptr<MemoryStore>> cache_stores_;
   std::shared_ptr<MemoryStore> backup_store_ = options_.backup_store;
+  UniqueId cluster_id_;
   std::map<std::string, std::shared_ptr<SimulatedCacheDirectory>> disks_;
   // Each node lives on the stack of its process's main fiber.
   std::map<std::string, Node*> nodes_;

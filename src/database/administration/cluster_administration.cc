@@ -8,6 +8,7 @@
 #include "database/administration/settings_updater.h"
 #include "database/backup/backup_collection.h"
 #include "database/backup/backup_point.h"
+#include "database/backup/lost_databases.h"
 #include "database/collection/collection_context.h"
 #include "database/collection/deleted_databases.h"
 #include "database/collection/pins.h"
@@ -192,24 +193,23 @@ class ClusterAdministration final : public Administration {
   }
 
   Result<BackupListing> ListBackups(const std::string& name, const std::string& start_after,
-                                    size_t max_count) override {
+                                    size_t max_count, bool probes_databases) override {
     ASSIGN_OR_RETURN(ObjectStore* const store, GetBackupStore());
-    return wakedb::ListBackups(*store, name, start_after, max_count, MakeStepContext());
+    ASSIGN_OR_RETURN(BackupListing listing,
+                     wakedb::ListBackups(*store, name, start_after, max_count, MakeStepContext()));
+    const BackupCluster& cluster = context_.node.options.backup.cluster;
+    for (BackupDescription& backup : listing.backups)
+      backup.is_local = cluster.IsKnown() && backup.cluster.id == cluster.id;
+    if (probes_databases) RETURN_IF_ERROR(ProbeDatabases(context_.node, listing.backups));
+    return listing;
   }
 
-  Result<bool> DeleteBackup(const BackupSelection& selection) override {
+  Result<bool> DeleteBackup(const BackupDeletion& deletion) override {
     ASSIGN_OR_RETURN(ObjectStore* const store, GetBackupStore());
-    ASSIGN_OR_RETURN(const StoredBackup stored, FindBackup(*store, selection, MakeStepContext()));
-    const DatabaseId database_id = stored.record.database_id;
-    // An error may mean that its bucket is lost.
-    if (const auto live = context_.FindManifest(selection.database_name);
-        live && live->manifest.database_id == database_id) {
-      return MakeError(ErrorCode::kAlreadyExists,
-                       "database {} is live: set its field backup to false instead",
-                       selection.database_name);
-    }
+    RETURN_IF_ERROR(CheckBackupDeletion(context_.node, context_.catalog, deletion));
+    if (deletion.is_dry_run) return true;
     RETURN_IF_ERROR(CheckNotCancelled(context_.conditions.stop_token));
-    return EraseBackup(*store, database_id, /*is_purge=*/false, MakeStepContext());
+    return EraseBackup(*store, deletion.database_id, /*is_purge=*/false, MakeStepContext());
   }
 
   Result<Job> StartJob(const FleetJobRequest& request) override {

@@ -4,6 +4,7 @@
 
 #include "database/administration/settings_rules.h"
 #include "database/backup/backup_point.h"
+#include "database/backup/lost_databases.h"
 #include "database/collection/deleted_databases.h"
 #include "database/collection/fork_point.h"
 #include "database/collection/layer_collection.h"
@@ -32,21 +33,23 @@ bool ContainsTarget(const StoredSnapshot& snapshot, const ForkSource& source) {
 Status CheckBackupSelection(const AdministrationContext& context, const BackupSelection& selection,
                             const BackupRecord& backup) {
   const std::string& name = selection.database_name;
-  // A purge may not have reached `backup_store` yet. Its job has the database's id.
-  const Result<StoredJob> job = ReadJob(context.node.stores, backup.database_id, MakeStepContext());
-  if (job) return MakeError(ErrorCode::kNotFound, "database {} was purged", name);
-  if (!job.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(job);
+  ASSIGN_OR_RETURN(const bool is_purged, HasPurgeJob(context.node, backup.database_id));
+  if (is_purged) return MakeError(ErrorCode::kNotFound, "database {} was purged", name);
   if (selection.database_id) return {};
-  const Result<VersionedManifest> live = context.FindManifest(name);
-  // After an error, the name's bucket may be lost together with a successor that has no backup.
-  const bool may_have_successor =
-      live ? live->manifest.database_id != backup.database_id
-           : !live.HasError(ErrorCode::kNotFound) && backup.deletion_time != WallTime();
-  if (!may_have_successor) return {};
+  std::optional<DatabaseId> last_id;
+  if (const Result<VersionedManifest> live = context.FindManifest(name)) {
+    last_id = live->manifest.database_id;
+  } else if (live.HasError(ErrorCode::kNotFound)) {
+    ASSIGN_OR_RETURN(const auto tombstone,
+                     FindTombstone(context.node.stores, name, MakeStepContext()));
+    if (tombstone) last_id = tombstone->database_id;
+  }
+  // The name's manifest may be lost together with a successor that has no backup.
+  if (last_id ? *last_id == backup.database_id : backup.deletion_time == WallTime()) return {};
   return MakeError(
       ErrorCode::kInvalidArgument,
-      "the backup of the name {} is that of an earlier database: select it by its id {}", name,
-      backup.database_id.ToString());
+      "the backup of the name {} {} that of an earlier database: select it by its id {}", name,
+      last_id ? "is" : "may be", backup.database_id.ToString());
 }
 
 }  // namespace
@@ -189,6 +192,8 @@ Result<DatabaseStatus> DatabaseCreator::RestoreBackup(const std::string& name,
   ASSIGN_OR_RETURN(manifest.snapshot,
                    BuildForkSnapshot(node.storage, home, database_id, backup.point,
                                      GetTime() + node.options.sql.write_statement_timeout));
+  RETURN_IF_ERROR(
+      RecordReplacement(node, backup.record, {name, database_id, backup.GetCommit().lsn}));
   RETURN_IF_ERROR(CheckNotCancelled(context_.conditions.stop_token));
   std::move(discard_objects).Cancel();
   ASSIGN_OR_RETURN(DatabaseStatus status, RegisterDatabase(record, manifest));

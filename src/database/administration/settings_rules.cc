@@ -120,8 +120,11 @@ Status ValidateSettings(const NodeContext& node, const DatabaseSettings& setting
     return MakeError(ErrorCode::kInvalidArgument, "allowed_regions can have at most {} regions",
                      kMaxAllowedRegionCount);
   }
-  for (const std::string& region : policy.allowed_regions)
+  for (const std::string& region : policy.allowed_regions) {
+    // `backup_region` needs no node.
+    if (!region.empty() && region == node.options.backup.region) continue;
     RETURN_IF_ERROR(ValidateRegion(node, "allowed region", region));
+  }
   if (changed.cache_policy != DatabaseCachePolicy::kAuto)
     RETURN_IF_ERROR(node.RequireUpgradedCluster("cache_policy", FormatLevel::kV4));
   if (changed.transaction_mode != TransactionMode::kLocking)

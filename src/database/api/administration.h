@@ -234,10 +234,10 @@ class Administration {
                                                const DatabaseSettings& settings) = 0;
   // Lists the backups of the databases that have had `name`, or any name if that is empty.
   virtual Result<BackupListing> ListBackups(const std::string& name, const std::string& start_after,
-                                            size_t max_count) = 0;
-  // Erases the backup of a lost or deleted database. Returns false while a restore or the backup of
-  // a fork still needs some of its layers.
-  virtual Result<bool> DeleteBackup(const BackupSelection& selection) = 0;
+                                            size_t max_count, bool probes_databases) = 0;
+  // Erases the backup of a deleted database, or of a lost one that a restore has replaced (B9).
+  // Returns false while a restore or the backup of a fork still needs some of its layers.
+  virtual Result<bool> DeleteBackup(const BackupDeletion& deletion) = 0;
 
   // Returns once the job is stored. It needs format level 4.
   virtual Result<Job> StartJob(const FleetJobRequest& request) = 0;

@@ -38,9 +38,28 @@ struct BackupProgress {
   std::optional<Lsn> lsn;
   // The age of the oldest commit that the owner has not seen there.
   Duration lag{};
+  // Of the backup that `lsn` refers to. Zero below format level 5.
+  StorageId storage_id;
 
   bool operator==(const BackupProgress&) const = default;
   WAKEDB_FIELDS(lsn, lag)
+  WAKEDB_FIELDS_V5(storage_id)
+};
+
+// The cluster that has a backup's database.
+struct BackupCluster {
+  // That of its default bucket. Zero if it is unknown.
+  UniqueId id;
+  // The URL of that bucket, by which an operator recognizes the cluster.
+  std::string store_url;
+
+  bool IsKnown() const { return id != UniqueId(); }
+  bool DiffersFrom(const BackupCluster& other) const {
+    return IsKnown() && other.IsKnown() && id != other.id;
+  }
+  std::string FormatId() const { return IsKnown() ? id.ToString() : "unknown"; }
+
+  WAKEDB_FIELDS(id, store_url)
 };
 
 struct BackupSelection {
@@ -49,6 +68,17 @@ struct BackupSelection {
   std::optional<DatabaseId> database_id;
   // Selects the last commit at or before it, instead of the backup's last.
   std::optional<WallTime> timestamp;
+};
+
+struct BackupDeletion {
+  std::string database_name;
+  DatabaseId database_id;
+  // BackupCluster::FormatId(). It is required for the backup of another cluster.
+  std::optional<std::string> cluster_id;
+  // Also erases the only copy of a database.
+  bool is_forced = false;
+  // Makes only the checks.
+  bool is_dry_run = false;
 };
 
 // The commit of the backed-up database whose content a restored one starts with.
@@ -67,6 +97,12 @@ struct BackupDescription {
   WallTime creation_time;
   // Zero unless the database is known to be deleted.
   WallTime deletion_time;
+  std::string data_region;
+  BackupCluster cluster;
+  // Whether the database is known to be this cluster's.
+  bool is_local = false;
+  // Only after a probe: the regions of the bucket that fails to return its manifest or its log.
+  std::vector<std::string> unavailable_regions;
 };
 
 struct BackupListing {

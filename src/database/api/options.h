@@ -1,5 +1,6 @@
 #pragma once
 
+#include "database/api/backup.h"
 #include "log/stream_writer.h"
 #include "sql/connection.h"
 #include "storage/storage_engine.h"
@@ -44,6 +45,8 @@ struct BackupOptions {
   Duration interval = 1s;
   // Pause between two listings of a bucket's manifests.
   Duration scan_interval = 30s;
+  // This node's.
+  BackupCluster cluster;
 };
 
 struct DatabaseOptions {

@@ -122,7 +122,7 @@ Status VisitBackup(const NodeContext& node, BackupUpdater& updater,
   const BackupRecord& record = stored.record;
   // It repairs what a crash has interrupted, and restarts a backup that was erased while its
   // database was unreachable. It fails for a database whose bucket is lost.
-  if (!record.is_purged && record.deletion_time == WallTime()) {
+  if (!record.is_purged && (record.IsActive() || record.deletion_time == WallTime())) {
     if (auto update = updater.UpdateSettings({record.name, database_id})) {
       stored = std::move(update->stored);
       if (update->manifest && record.IsActive() && !record.has_snapshot)

@@ -85,6 +85,16 @@ Result<WallTime> FindNextCommitTime(const NodeContext& node, const Manifest& man
   return cursor.link->end_time;
 }
 
+// The owner reads the record only for its commits and snapshots, so it misses an erasure by another
+// node. An outage of `backup_store` leaves the owner's view.
+bool IsProgressOutdated(const NodeContext& node, DatabaseId database_id,
+                        const BackupProgress& progress, const StoreContext& context) {
+  const Result<StoredBackup> stored = ReadBackup(*node.options.backup.store, database_id, context);
+  if (!stored) return false;
+  return !stored->record.has_snapshot ||
+         (progress.storage_id != StorageId() && progress.storage_id != stored->record.storage_id);
+}
+
 // Completes `status` from `backup_store`, for a backup whose end the owner does not know.
 Status ReadBackupStatus(const NodeContext& node, const Manifest& manifest, Lsn last_lsn,
                         const StoreContext& context, BackupStatus& status) {
@@ -146,13 +156,17 @@ BackupStatus InspectBackup(const NodeContext& node, const Manifest& manifest, Ls
     return status;
   }
   if (progress) status.lag = progress->lag;
-  if (progress && progress->lsn) {
+  const bool is_outdated = progress && progress->lsn &&
+                           IsProgressOutdated(node, manifest.database_id, *progress, context);
+  if (progress && progress->lsn && !is_outdated) {
     status.state = BackupState::kActive;
     status.token = {manifest.database_id, *progress->lsn};
     // The owner knows the times only of the commits that it has captured.
     if (*progress->lsn >= std::min(last_lsn, manifest.snapshot.commit.lsn)) return status;
   }
   std::ignore = ReadBackupStatus(node, manifest, last_lsn, context, status);
+  // The owner's lag omits the commits that only the erased backup had.
+  if (is_outdated && status.token && status.token->lsn < last_lsn) status.lag.reset();
   return status;
 }
 

@@ -28,21 +28,31 @@ BackupDescription DescribeBackup(const BackupRecord& record) {
           .state = record.has_snapshot ? BackupState::kActive : BackupState::kCopying,
           .size_bytes = record.manifest.snapshot.GetSizeBytes(),
           .creation_time = record.manifest.creation_time,
-          .deletion_time = record.deletion_time};
+          .deletion_time = record.deletion_time,
+          .data_region = record.manifest.home_region,
+          .cluster = record.cluster};
 }
 
-// The databases can belong to different tenants, so only a deletion rules one out.
+// The databases can belong to different tenants, so only a deletion rules one out, and only beside
+// a live database of the same cluster.
 Result<std::optional<DatabaseId>> FindOnlyBackup(ObjectStore& store, const std::string& name,
                                                  const StoreContext& context) {
-  std::vector<DatabaseId> live_ids;
-  std::vector<DatabaseId> deleted_ids;
+  std::vector<BackupDescription> live_backups;
+  std::vector<BackupDescription> deleted_backups;
   for (std::optional<std::string> cursor = ""; cursor;) {
     ASSIGN_OR_RETURN(const auto page, ListBackups(store, name, *cursor, kListPageSize, context));
     for (const BackupDescription& backup : page.backups)
-      (backup.deletion_time == WallTime() ? live_ids : deleted_ids).push_back(backup.database_id);
+      (backup.deletion_time == WallTime() ? live_backups : deleted_backups).push_back(backup);
     cursor = page.next_cursor;
   }
-  const std::vector<DatabaseId>& ids = live_ids.empty() ? deleted_ids : live_ids;
+  std::vector<DatabaseId> ids;
+  ids.reserve(live_backups.size() + deleted_backups.size());
+  for (const BackupDescription& live : live_backups) ids.push_back(live.database_id);
+  for (const BackupDescription& deleted : deleted_backups) {
+    const auto is_other = std::bind_front(&BackupCluster::DiffersFrom, &deleted.cluster);
+    if (std::ranges::all_of(live_backups, is_other, &BackupDescription::cluster))
+      ids.push_back(deleted.database_id);
+  }
   if (ids.empty()) return std::nullopt;
   if (ids.size() == 1) return ids.front();
   return MakeError(ErrorCode::kInvalidArgument,

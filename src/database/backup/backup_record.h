@@ -48,6 +48,8 @@ struct BackupRecord {
   std::vector<StorageId> erased_storage_ids;
   // The last one that was found without any.
   StorageId retired_storage_id;
+  // Unknown until a node at format level 5 has read the database's manifest.
+  BackupCluster cluster;
 
   bool IsActive() const { return storage_id != StorageId(); }
   std::optional<Lsn> GetSnapshotLsn() const {
@@ -61,6 +63,7 @@ struct BackupRecord {
   WAKEDB_FIELDS(database_id, name, nonce, storage_id, is_purged, manifest, has_snapshot,
                 deletion_time, inherited_layer_ids, may_hold_pin, logs, erased_storage_ids,
                 retired_storage_id)
+  WAKEDB_FIELDS_V5(cluster)
 };
 
 struct StoredBackup {

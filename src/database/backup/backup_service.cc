@@ -88,7 +88,9 @@ void BackupService::HandleNewSnapshot(const DatabaseCopy& primary) {
 std::optional<BackupProgress> BackupService::GetProgress(const DatabaseCopy& primary) {
   if (!IsEnabled()) return std::nullopt;
   const std::lock_guard lock(mutex_);
-  return CaptureCommits(primary).tail.GetProgress(node_.clock.GetCurrentTime());
+  BackupProgress progress = CaptureCommits(primary).tail.GetProgress(node_.clock.GetCurrentTime());
+  if (node_.GetFormatLevel() < FormatLevel::kV5) progress.storage_id = {};
+  return progress;
 }
 
 BackupService::Entry& BackupService::CaptureCommits(const DatabaseCopy& primary) {

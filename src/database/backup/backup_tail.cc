@@ -98,7 +98,7 @@ bool BackupTail::HasGap() const {
 }
 
 BackupProgress BackupTail::GetProgress(WallTime now) const {
-  BackupProgress progress{backup_lsn_};
+  BackupProgress progress{.lsn = backup_lsn_, .storage_id = storage_id_};
   if (!spans_.empty() && spans_.front().first_commit_time < now)
     progress.lag = now - spans_.front().first_commit_time;
   return progress;

@@ -7,6 +7,7 @@
 
 #include "database/collection/pins.h"
 #include "database/common/retry.h"
+#include "database/jobs/job_store.h"
 #include "storage/compaction_policy.h"
 #include "storage/deleted_manifest.h"
 #include "storage/layer_key.h"
@@ -22,14 +23,18 @@ constexpr int kMaxForkDepth = 4;
 // By the name in the home bucket. The values are those of LayerTransfer::size_bytes.
 using ObjectSizes = std::map<LayerId, uint64_t>;
 
-void ApplyManifest(const BackupOptions& options, const Manifest& manifest,
+void ApplyManifest(const NodeContext& node, const Manifest& manifest,
                    std::optional<StreamId> log_id, BackupRecord& record) {
+  const BackupOptions& options = node.options.backup;
   if (FindExclusion(options, manifest.policy)) return record.MarkErased();
   if (!record.IsActive()) {
     if (record.is_purged || manifest.is_tombstone) return;
     record.storage_id = GenerateUniqueId();
     record.may_hold_pin = HasInheritedLayers(manifest.snapshot, manifest.GetStorageId());
   }
+  if (node.GetFormatLevel() >= FormatLevel::kV5 && options.cluster.IsKnown() &&
+      record.cluster.id != options.cluster.id)
+    record.cluster = options.cluster;
   Manifest& settings = record.manifest;
   settings.database_id = manifest.database_id;
   settings.snapshot.lineage.storage_id = manifest.snapshot.lineage.storage_id;
@@ -85,32 +90,64 @@ Result<BackupUpdate> BackupUpdater::UpdateSettings(const BackupSubject& subject,
         // The manifest is read after each version of the record: a node that has changed it
         // meanwhile may have found nothing to do.
         while (true) {
-          ASSIGN_OR_RETURN(update.manifest, FindManifest(subject, record));
-          if (!update.manifest) break;
+          ASSIGN_OR_RETURN(update.manifest, FindBackedUpManifest(node_, catalog_, subject, record));
           const std::string previous_bytes = SerializeValue(record);
           const bool was_active = record.IsActive();
-          ApplyManifest(node_.options.backup, *update.manifest, log_id, record);
+          if (update.manifest) {
+            ApplyManifest(node_, *update.manifest, log_id, record);
+          } else if (was_active && !record.cluster.DiffersFrom(node_.options.backup.cluster)) {
+            // A node without `backup_store` may have run the whole job.
+            ASSIGN_OR_RETURN(record.is_purged, HasPurgeJob(node_, subject.database_id));
+            if (record.is_purged) record.MarkErased();
+          }
           if (SerializeValue(record) == previous_bytes) break;
           record.name = subject.name;
-          if (!was_active && record.IsActive())
+          if (!was_active && record.IsActive()) {
+            // R1: a name's deletion gives each later database a revocation time.
+            if (update.manifest->revocation_time != WallTime())
+              RETURN_IF_ERROR(UpdateFormerBackups(subject));
             RETURN_IF_ERROR(WriteBackupName(*store_, subject.name, subject.database_id, context));
+          }
           RETURN_IF_ERROR(SwapBackup(*store_, update.stored, context));
         }
         return update;
       });
 }
 
-// Absence proves no deletion: the bucket may be lost, or the backup may be another cluster's.
-Result<std::optional<Manifest>> BackupUpdater::FindManifest(const BackupSubject& subject,
-                                                            const BackupRecord& record) {
+Status BackupUpdater::UpdateFormerBackups(const BackupSubject& subject) {
+  constexpr size_t kListPageSize = 1000;
+  for (std::optional<std::string> cursor = ""; cursor;) {
+    ASSIGN_OR_RETURN(const BackupListing page, ListBackups(*store_, subject.name, *cursor,
+                                                           kListPageSize, MakeBackupContext()));
+    for (const BackupDescription& backup : page.backups) {
+      if (backup.database_id == subject.database_id || backup.deletion_time != WallTime() ||
+          backup.cluster.DiffersFrom(node_.options.backup.cluster))
+        continue;
+      // The failure of an earlier database's bucket must not leave this one without a backup.
+      std::ignore = UpdateSettings({subject.name, backup.database_id});
+    }
+    cursor = page.next_cursor;
+  }
+  return {};
+}
+
+Result<bool> HasPurgeJob(const NodeContext& node, DatabaseId database_id) {
+  const Result<StoredJob> job = ReadJob(node.stores, database_id, MakeBackupContext());
+  if (!job.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(job);
+  return job.has_value();
+}
+
+Result<std::optional<Manifest>> FindBackedUpManifest(const NodeContext& node, Catalog& catalog,
+                                                     const BackupSubject& subject,
+                                                     const BackupRecord& record) {
   const StoreContext context = MakeBackupContext();
-  Result<VersionedManifest> live = catalog_.FindManifest(subject.name, context);
+  Result<VersionedManifest> live = catalog.FindManifest(subject.name, context);
   if (!live.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(live);
   if (live && live->manifest.database_id == subject.database_id) return std::move(live->manifest);
   if (!record.IsActive()) return std::nullopt;
   const bool has_location = !subject.home_region.empty();
   ObjectStore& home =
-      node_.stores.GetStore(has_location ? subject.home_region : record.manifest.home_region);
+      node.stores.GetStore(has_location ? subject.home_region : record.manifest.home_region);
   ASSIGN_OR_RETURN(VersionedManifest last, ReadManifestOrTombstone(home, subject.name, context));
   if (last.manifest.is_restorable && last.manifest.database_id == subject.database_id)
     return std::move(last.manifest);
@@ -154,10 +191,18 @@ Result<bool> BackupUpdater::CopySnapshot(BackupUpdate& update, Size size, int fo
                  is_copied.error().message);
     is_copied = CopyObjects(manifest, initial, has_history, size);
   }
-  if (!is_copied || !*is_copied) return is_copied;
+  if (is_copied && !*is_copied) return false;
+  if (!is_copied) {
+    ASSIGN_OR_RETURN(update.stored, ReadBackup(*store_, initial.database_id, MakeBackupContext()));
+    if (update.stored.record.storage_id == initial.storage_id) return is_copied;
+  }
 
   bool is_stored = false;
   const auto store_snapshot = [&](BackupRecord& record) {
+    // The erasure may have ended before the last layer was stored.
+    if (record.storage_id != initial.storage_id &&
+        std::ranges::count(record.erased_storage_ids, initial.storage_id) == 0)
+      record.erased_storage_ids.push_back(initial.storage_id);
     // Another node's first snapshot may share other layers.
     const bool is_same_backup =
         record.storage_id == initial.storage_id && record.has_snapshot == initial.has_snapshot;
@@ -238,10 +283,19 @@ Result<bool> BackupUpdater::CopyObjects(const Manifest& manifest, const BackupRe
                         std::defer_lock);
   if (size == Size::kLarge) lock.lock();
   RETURN_IF_ERROR(RunLayerTransfers(std::move(transfers), [&](const LayerTransfer& transfer) {
-    return TransferLayer(home, *store_, transfer,
-                         size == Size::kSmall ? small_buffers_ : large_buffers_);
+    if (size == Size::kSmall) return TransferLayer(home, *store_, transfer, small_buffers_);
+    const Status checked = CheckNotErased(record);
+    return checked ? TransferLayer(home, *store_, transfer, large_buffers_) : checked;
   }));
   return true;
+}
+
+Status BackupUpdater::CheckNotErased(const BackupRecord& record) {
+  ASSIGN_OR_RETURN(const StoredBackup current,
+                   ReadBackup(*store_, record.database_id, MakeBackupContext()));
+  if (current.record.storage_id == record.storage_id) return {};
+  return MakeError(ErrorCode::kUnavailable, "the backup of database {} was erased during a copy",
+                   record.name);
 }
 
 }  // namespace wakedb

@@ -22,6 +22,14 @@ struct BackupUpdate {
   std::optional<Manifest> manifest;
 };
 
+// Returns the live or deleted manifest of the database of `record`, if this cluster has one.
+// Absence proves no deletion: the bucket may be lost, or the backup may be another cluster's.
+Result<std::optional<Manifest>> FindBackedUpManifest(const NodeContext& node, Catalog& catalog,
+                                                     const BackupSubject& subject,
+                                                     const BackupRecord& record);
+// B7: whether this cluster has started a purge, which may not have reached `backup_store`.
+Result<bool> HasPurgeJob(const NodeContext& node, DatabaseId database_id);
+
 // Brings a backup up to date with its database's manifest. Any node may do so at any time.
 // Thread-safe.
 class BackupUpdater {
@@ -42,8 +50,10 @@ class BackupUpdater {
   MemoryPool& GetLargeBuffers() { return large_buffers_; }
 
  private:
-  Result<std::optional<Manifest>> FindManifest(const BackupSubject& subject,
-                                               const BackupRecord& record);
+  // B6: records the deletions of the name's earlier databases.
+  Status UpdateFormerBackups(const BackupSubject& subject);
+  // Fails with kUnavailable if the backup with the storage id of `record` has been erased.
+  Status CheckNotErased(const BackupRecord& record);
   // B5. Returns the pinned layers of the backup of a fork's source, or nothing if bringing that up
   // to date is too much for `size`.
   Result<std::optional<std::vector<LayerInfo>>> PinSourceBackup(const BackupUpdate& update,

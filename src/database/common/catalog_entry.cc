@@ -31,6 +31,18 @@ std::unexpected<Error> MakeMissingEntryError(std::string_view name) {
   return MakeError(ErrorCode::kCorrupt, "catalog entry {} is missing", MakeCatalogKey(name));
 }
 
+Result<std::optional<std::string>> ReadCatalogRegion(const RegionalStores& stores,
+                                                     const std::string& name,
+                                                     const StoreContext& context) {
+  RETURN_IF_ERROR(stores.VerifyDefaultStore(context));
+  const std::string key = MakeCatalogKey(name);
+  const auto object = stores.default_store->GetObject(key, std::nullopt, context);
+  if (object.HasError(ErrorCode::kNotFound)) return std::nullopt;
+  RETURN_IF_ERROR(object);
+  ASSIGN_OR_RETURN(StoredEntry entry, DecodeObject<StoredEntry>(object->bytes, key));
+  return std::move(entry.home_region);
+}
+
 Result<CatalogEntry> ReadCatalogEntry(const RegionalStores& stores, const std::string& name,
                                       const StoreContext& context) {
   RETURN_IF_ERROR(stores.VerifyDefaultStore(context));

@@ -18,6 +18,11 @@ struct CatalogEntry {
 std::string MakeCatalogPath(std::string_view name);
 std::unexpected<Error> MakeMissingEntryError(std::string_view name);
 
+// Returns the region in the name's entry, if it has one. It needs only the default bucket.
+Result<std::optional<std::string>> ReadCatalogRegion(const RegionalStores& stores,
+                                                     const std::string& name,
+                                                     const StoreContext& context);
+
 Result<CatalogEntry> ReadCatalogEntry(const RegionalStores& stores, const std::string& name,
                                       const StoreContext& context);
 
