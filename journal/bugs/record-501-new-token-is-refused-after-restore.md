@@ -3,6 +3,6 @@
 - **Found by:** an independent check (a model), on release 0.4.0.
 - **Symptom:** It got 401 permanently.
 - **Cause:** A restore sets a revocation time, `iat` has whole seconds, and only the responses to revocations and deletions waited for the next second.
-- **Fix:** The response to a restore waits too. The manual runs 64 restores at once instead of 16. A deletion by an expiry or a job has no response that could wait, and is unchanged.
-- **Cost:** 0.5 to 1.5 s per restore with authentication.
-- **Tests:** `backup/new-token-opens-restored-database`.
+- **Fix:** Each creation waits for the revocation time in its manifest, which also covers a name that an expiry or a job has just freed. A first fix used the delay of revocations, but that knows only broadcast times, and missed one that a store's rounding had put ahead. The manual runs 64 restores at once instead of 16.
+- **Cost:** With authentication, up to 1.3 s per restore, or 2.3 s if the store rounds timestamps up.
+- **Tests:** `backup/new-token-opens-restored-database`, `auth/new-token-opens-successor-of-expired-database`.

@@ -92,6 +92,16 @@ struct AdminRequest {
     return {};
   }
 
+  // Answers once a new token would be accepted. A restore from a backup revokes all tokens, and so
+  // may an expiry or a job that has just deleted a database of that name.
+  Status SendCreatedStatus(const Result<DatabaseStatus>& status) const {
+    if (status) {
+      if (const Duration delay = authenticator.GetReissueDelay(status->revocation_time); delay > 0s)
+        SleepFor(delay);
+    }
+    return SendDatabaseStatus(201, status);
+  }
+
   // Answers a revocation or deletion once a new token would be accepted.
   void SendRevocationReport(const std::optional<DatabaseStatus>& status,
                             const std::optional<std::vector<Job>>& jobs = {}) const {
@@ -164,15 +174,12 @@ Status CreateDatabase(const AdminRequest& request) {
   if (source) RETURN_IF_ERROR(request.CheckName(source->database_name));
   if (backup) {
     RETURN_IF_ERROR(request.CheckName(backup->database_name));
-    ASSIGN_OR_RETURN(const DatabaseStatus status,
-                     request.BindClient()->RestoreBackup(request.database_name, *backup, settings));
-    // A restore revokes all earlier tokens.
-    SleepFor(request.authenticator.GetReissueDelay(request.database_name));
-    return request.SendDatabaseStatus(201, status);
+    return request.SendCreatedStatus(
+        request.BindClient()->RestoreBackup(request.database_name, *backup, settings));
   }
-  return request.SendDatabaseStatus(
-      201, source ? request.administration.ForkDatabase(request.database_name, *source, settings)
-                  : request.administration.CreateDatabase(request.database_name, settings));
+  return request.SendCreatedStatus(
+      source ? request.administration.ForkDatabase(request.database_name, *source, settings)
+             : request.administration.CreateDatabase(request.database_name, settings));
 }
 
 Status UpdateDatabase(const AdminRequest& request) {
@@ -252,7 +259,7 @@ Status UndeleteDatabase(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxBodySize));
   ASSIGN_OR_RETURN(const UndeleteRequest parsed, ParseUndeleteBody(request.database_name, body));
   if (parsed.new_name) RETURN_IF_ERROR(request.CheckName(*parsed.new_name));
-  return request.SendDatabaseStatus(201, request.BindClient()->UndeleteDatabase(parsed));
+  return request.SendCreatedStatus(request.BindClient()->UndeleteDatabase(parsed));
 }
 
 Status PurgeDeletedDatabases(const AdminRequest& request) {
@@ -336,8 +343,8 @@ Status ImportDatabase(const AdminRequest& request) {
   const ByteSource file = [&](std::span<char> buffer) {
     return request.exchange.ReadBodyChunk(buffer);
   };
-  return request.SendDatabaseStatus(
-      201, request.administration.ImportDatabase(request.database_name, file, settings));
+  return request.SendCreatedStatus(
+      request.administration.ImportDatabase(request.database_name, file, settings));
 }
 
 Status ExportDatabase(const AdminRequest& request) {

@@ -69,9 +69,15 @@ Duration Authenticator::GetReissueDelay(const std::string& database_name) const 
   const WallTime now = revocations_ != nullptr ? revocations_->GetClockTime() : GetWallTime();
   const WallTime known_time =
       revocations_ != nullptr ? revocations_->GetRevocationTime(database_name) : WallTime();
-  const WallTime revocation_time =
-      std::clamp(known_time, now + kMaxReissueClockSkew, now + kMaxAwaitedRevocationLead);
-  return std::chrono::ceil<std::chrono::seconds>(revocation_time) + kMaxReissueClockSkew - now;
+  return GetReissueDelay(std::max(known_time, now + kMaxReissueClockSkew));
+}
+
+Duration Authenticator::GetReissueDelay(WallTime revocation_time) const {
+  if (options_.is_insecure_dev) return {};
+  const WallTime now = revocations_ != nullptr ? revocations_->GetClockTime() : GetWallTime();
+  const WallTime issue_time = std::chrono::ceil<std::chrono::seconds>(
+      std::min(revocation_time, now + kMaxAwaitedRevocationLead));
+  return std::max<Duration>(issue_time + kMaxReissueClockSkew - now, Duration::zero());
 }
 
 std::optional<MissedNotice> Authenticator::FindMissedNotice(

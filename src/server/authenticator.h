@@ -45,6 +45,8 @@ class Authenticator {
   // Returns the time until a new token's claim is no longer before the revocation of
   // `database_name` that has just ended. It allows for clock skew.
   Duration GetReissueDelay(const std::string& database_name) const;
+  // The same for a stored `revocation_time`. It is zero if that is long past.
+  Duration GetReissueDelay(WallTime revocation_time) const;
   // The nodes that this revocation has not reached.
   std::optional<MissedNotice> FindMissedNotice(const std::string& database_name) const;
 

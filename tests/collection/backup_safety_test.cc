@@ -281,7 +281,10 @@ TEST(BackupErasure, StopsALargeCopyAndDeletesItsLayers) {
   options.nodes_per_region = 1;
   options.database.storage.upload_part_bytes = 1 * kMiB;
   RunWithBackups(options, [](BackupFixture& fixture) {
-    ASSERT_OK(CreateInRegion(fixture, "db", {}));
+    ASSERT_OK_AND_ASSIGN(const CommitToken token, CreateInRegion(fixture, "db", {}));
+    // Otherwise a small copy would precede the large one, and delay the erasure.
+    ASSERT_OK(fixture.ExportDatabase("db"));
+    SleepFor(kMaxLag);
     std::set<std::string> sent_keys;
     Future<bool> release;
     fixture.backup_bucket.SetInterceptor([&](const InterceptedRequest& request, RequestBehavior&) {
@@ -294,6 +297,7 @@ TEST(BackupErasure, StopsALargeCopyAndDeletesItsLayers) {
     SleepFor(kMaxLag);
     ASSERT_OK(fixture.UpdateDatabase("db", {.allows_backup = false}));
     SleepFor(kMaxLag);
+    ASSERT_FALSE(ReadRecord(fixture, token.database_id).IsActive());
     const size_t sent_count = sent_keys.size();
     ASSERT_GT(sent_count, 0);
     ASSERT_LT(sent_count, fixture.GetManifest("db").snapshot.layers.size());
