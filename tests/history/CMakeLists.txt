@@ -50,6 +50,9 @@ add_history_test(partial_failures wakedb --faults=slow-store,slow-store-path,bro
 add_history_test(transactions wakedb --transactions --faults=kill,isolate,partition-regions
   --duration-s=30 -- --think-time-ms=30)
 add_history_test(hostile_databases wakedb --hostile-database-count=4 --faults= --duration-s=20)
+# Each request ends in time and the cluster recovers, so only the missed takeover is a violation.
+add_history_test(detects_missed_takeover wakedb --expect-violation=progress --faults=isolate
+  --node-flag=failure-timeout=60s -- --admin-interval-ms=0)
 
 add_planted_bug(early_acknowledgement FAULT isolate VIOLATES durability
   FILE database/primary/result_validator.cc

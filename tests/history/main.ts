@@ -13,7 +13,7 @@ import { REQUIRED_COUNTERS } from "./checker/coverage.js";
 import { checkHistoryFile } from "./checker/report.js";
 import { DEFAULT_RETENTION_PERIOD_S, type Retention } from "./checker/time-limits.js";
 import { SETTINGS, setUpAuthentication, startCluster } from "./faults/cluster.js";
-import { FaultDriver } from "./faults/driver.js";
+import { type Fault, FaultDriver } from "./faults/driver.js";
 import { ENVIRONMENT_FAULTS, NODE_FAULTS, OPTIONAL_FAULTS, upgradeNode } from "./faults/faults.js";
 import { spawnChild } from "./faults/server-process.js";
 import { parseCount, Random } from "./support.js";
@@ -152,21 +152,26 @@ function logEvent(message: string): void {
   console.log(`${Math.round(performance.now() - workloadStart)} ms: ${message}`);
 }
 
-const drivers = await Promise.all(
-  (flags.overlap ? [nodeFaults, environmentFaults] : [allFaults]).map(async (faults, index) => {
-    const driver = new FaultDriver(
-      cluster,
-      new Random(`${flags.seed}/${index}`),
-      databases,
-      logEvent,
-    );
-    await driver.runFaults(
-      Object.entries(faults).filter(([name]) => faultNames.includes(name)),
-      durationMs,
-    );
-    return driver;
-  }),
-);
+const createDriver = (index: number) =>
+  new FaultDriver(cluster, new Random(`${flags.seed}/${index}`), databases, logEvent);
+const runFaults = (driver: FaultDriver, faults: Record<string, Fault>) =>
+  driver.runFaults(
+    Object.entries(faults).filter(([name]) => faultNames.includes(name)),
+    durationMs,
+  );
+const mainDriver = createDriver(0);
+const drivers = [mainDriver];
+if (flags.overlap) {
+  const environmentDriver = createDriver(1);
+  mainDriver.concurrentDriver = environmentDriver;
+  drivers.push(environmentDriver);
+  await Promise.all([
+    runFaults(mainDriver, nodeFaults),
+    runFaults(environmentDriver, environmentFaults),
+  ]);
+} else {
+  await runFaults(mainDriver, allFaults);
+}
 // A node that is ahead of the store may own no database, and the final reads need an owner.
 for (const node of cluster.nodes)
   node.setClockOffset(Math.min(node.clockOffsetSeconds, cluster.store.clockOffsetSeconds));
@@ -188,13 +193,20 @@ const { violations, counters, isPassed } = await checkHistoryFile(
   expectedViolation ? [] : features,
   retention,
 );
+const violatedGuarantees: string[] = violations.map(({ guarantee }) => guarantee);
+// A node fault can stop the successor that an overlapping environment fault waits for.
+for (const description of mainDriver.missedTakeovers) {
+  console.log(`VIOLATION of progress: no takeover of ${description}`);
+  violatedGuarantees.push("progress");
+}
 const failures = servers.flatMap(({ crashes }) => crashes);
 if (cluster.nodes.some(({ binary }) => binary !== flags.binary))
   failures.push("the run ended before every node was upgraded");
 if (hostileDatabases.length > 0) failures.push(...hostileWorkload.reportFailures());
-if (!expectedViolation && !isPassed) failures.push("the history has violations or lacks coverage");
+if (!expectedViolation && (!isPassed || violatedGuarantees.length > 0))
+  failures.push("the history has violations or lacks coverage");
 if (expectedViolation) {
-  if (!violations.some(({ guarantee }) => guarantee === expectedViolation)) {
+  if (!violatedGuarantees.includes(expectedViolation)) {
     failures.push(`expected a violation of ${expectedViolation}`);
   }
 } else if (!hasFaults) {

@@ -1,4 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
+import { groupByKeys } from "../checker/timeline.js";
 import { type Random, waitUntil } from "../support.js";
 import { type Cluster, getRegion, queryAdminApi } from "./cluster.js";
 import type { TrafficFilter } from "./network.js";
@@ -19,10 +20,15 @@ export type Fault = (driver: FaultDriver, target: Target) => Promise<void>;
 /** Runs faults one after another. It knows nothing of the workload but its database names. */
 export class FaultDriver {
   takeoverCount = 0;
+  /** Describes each takeover that `progress` promises, and that missed its timeout. */
+  readonly missedTakeovers: string[] = [];
+  /** Runs environment faults beside those of this driver. */
+  concurrentDriver?: FaultDriver;
   /** Partitions that matched no connection. */
   ineffectivePartitionCount = 0;
   /** Targets whose node was not the reported owner when `waitForTakeover` began. */
   private readonly staleTargets = new WeakSet<Target>();
+  private lastAction: Promise<unknown> = Promise.resolve();
 
   constructor(
     readonly cluster: Cluster,
@@ -38,7 +44,7 @@ export class FaultDriver {
       for (const [name, injectFault] of this.random.drawPermutation(faults)) {
         await sleep(1500 + this.random.drawInteger(1500));
         if (round > 0 && performance.now() > deadline) return;
-        await this.runFault(name, injectFault);
+        await this.runExclusively(() => this.runFault(name, injectFault));
       }
     }
   }
@@ -46,19 +52,30 @@ export class FaultDriver {
   /** The range includes times below and above the lease duration and the failure timeout. */
   readonly waitRandomTime = (): Promise<void> => sleep(500 + this.random.drawInteger(5000));
 
-  /** Waits until another node owns the database of `target`, whose node must be unresponsive. */
+  /**
+   * Waits until another node owns the database of `target`, whose node must be unresponsive. If the
+   * timeout passes outside the assumptions of `progress`, it restores them and waits once more.
+   */
   async waitForTakeover(target: Target): Promise<void> {
     const { node, database } = target;
     const peers = this.cluster.nodes.filter((peer) => peer !== node);
-    if ((await this.findOwner(database, peers)) !== node) {
-      this.staleTargets.add(target);
-      return;
-    }
-    if (this.takeoverCount === 0) this.ensureEligibleSuccessor(node);
+    const startTime = performance.now();
+    const isStale = (await this.findOwner(database, peers)) !== node;
+    if (isStale) this.staleTargets.add(target);
     const hasNewOwner = async () => ((await this.findOwner(database, peers)) ?? node) !== node;
-    if (!(await waitUntil(hasNewOwner, TAKEOVER_TIMEOUT_MS))) return;
-    this.takeoverCount++;
-    this.logEvent(`takeover database=${database}`);
+    const waitForOwner = () => waitUntil(hasNewOwner, TAKEOVER_TIMEOUT_MS);
+    const isPromised = !this.concurrentDriver && this.selectClocksToCorrect(peers).length === 0;
+    const hasOwner =
+      (await waitForOwner()) ||
+      (!isPromised && (await this.restoreAssumptions(peers, waitForOwner)));
+    const description = `database=${database} node=${node.name} after ${Math.round(performance.now() - startTime)} ms`;
+    if (!hasOwner) {
+      this.missedTakeovers.push(description);
+      this.logEvent(`no takeover ${description}`);
+    } else if (!isStale) {
+      this.takeoverCount++;
+      this.logEvent(`takeover ${description}`);
+    }
   }
 
   async blockTraffic(filter: TrafficFilter, action = this.waitRandomTime): Promise<void> {
@@ -77,14 +94,38 @@ export class FaultDriver {
     }
   }
 
-  /** `clock-jump` leaves its offsets, and a node whose clock is ahead owns no database. */
-  private ensureEligibleSuccessor(owner: ServerProcess): void {
-    const storeOffset = this.cluster.store.clockOffsetSeconds;
-    const successors = this.cluster.nodes.filter(
-      (node) => node !== owner && getRegion(node.name) === getRegion(owner.name),
-    );
-    if (successors.every(({ clockOffsetSeconds }) => clockOffsetSeconds > storeOffset))
-      successors[0]?.setClockOffset(storeOffset);
+  /** Runs `action` without a concurrent fault, and with a usable clock in each region of `peers`. */
+  private async restoreAssumptions<T>(
+    peers: ServerProcess[],
+    action: () => Promise<T>,
+  ): Promise<T> {
+    const runWithCorrectClocks = async () => {
+      const offsets = this.selectClocksToCorrect(peers).map(
+        (peer) => [peer, peer.clockOffsetSeconds] as const,
+      );
+      this.logEvent(`assumptions restored clocks=${offsets.map(([{ name }]) => name).join()}`);
+      for (const [peer] of offsets) peer.setClockOffset(this.cluster.store.clockOffsetSeconds);
+      const result = await action();
+      for (const [peer, offsetSeconds] of offsets) peer.setClockOffset(offsetSeconds);
+      return result;
+    };
+    return this.concurrentDriver?.runExclusively(runWithCorrectClocks) ?? runWithCorrectClocks();
+  }
+
+  /** Returns one of `nodes` for each region in which all of them are ahead of the store. */
+  private selectClocksToCorrect(nodes: ServerProcess[]): ServerProcess[] {
+    const isAhead = (node: ServerProcess) =>
+      node.clockOffsetSeconds > this.cluster.store.clockOffsetSeconds;
+    return [...groupByKeys(nodes, ({ name }) => [getRegion(name)]).values()]
+      .filter((regionNodes) => regionNodes.every(isAhead))
+      .flatMap((regionNodes) => regionNodes.slice(0, 1));
+  }
+
+  /** Runs `action` after the running fault of this driver, and before its next one. */
+  private runExclusively<T>(action: () => Promise<T>): Promise<T> {
+    const result = this.lastAction.then(action);
+    this.lastAction = result;
+    return result;
   }
 
   private async selectTarget(): Promise<Target> {
