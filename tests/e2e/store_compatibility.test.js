@@ -9,7 +9,7 @@ import { REPOSITORY_ROOT, WAKEDB_PATH } from "./support/processes.js";
 import { checkFixture, createFixture } from "./support/store_fixture.js";
 
 const FIXTURE_DIRECTORY = join(REPOSITORY_ROOT, "tests/e2e/store_fixtures");
-const FORMAT_LEVEL = 4;
+const FORMAT_LEVEL = 5;
 
 test("opens buckets that were just written", async (context) => {
   const fixture = await createFixture(context, resolve(process.env.FIXTURE_WAKEDB ?? WAKEDB_PATH));

@@ -1,6 +1,7 @@
-// Needs the binary of the previous release in PREVIOUS_WAKEDB. See docs/testing.md.
+// PREVIOUS_RELEASES lists the absolute paths of earlier releases, separated by colons. See docs/testing.md.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { readdirSync, readFileSync, realpathSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { test } from "node:test";
@@ -60,9 +61,9 @@ async function checkCursor(node, name, token, expectedCount) {
 class UpgradeCluster {
   #restorePoints = [];
 
-  static async start(context) {
+  static async start(context, previousPath) {
     const flags = ["--regions=us,eu", "--nodes-per-region=2", "--", "--threads=2"];
-    const cluster = await startClusterWithBinary(context, PREVIOUS_PATH, ...flags);
+    const cluster = await startClusterWithBinary(context, previousPath, ...flags);
     const [node] = cluster.nodes;
     for (const name of ["load", ...DATABASE_NAMES]) {
       await createDatabase(node, name);
@@ -113,7 +114,7 @@ class UpgradeCluster {
 
   async finishUpgrade() {
     for (const node of this.nodes) {
-      await waitUntil(`${node.id} has level 4`, async () => (await readFormatLevel(node)) === 4);
+      await waitUntil(`${node.id} has level 5`, async () => (await readFormatLevel(node)) === 5);
     }
     await this.replaceNode(this.nodes[0], WAKEDB_PATH, "SIGKILL");
     await this.load.stopWriters();
@@ -138,35 +139,35 @@ class UpgradeCluster {
   }
 }
 
-const skip = !process.env.PREVIOUS_WAKEDB && "PREVIOUS_WAKEDB is not set";
-const PREVIOUS_PATH = resolve(process.env.PREVIOUS_WAKEDB ?? "");
+for (const previousPath of process.env.PREVIOUS_RELEASES?.split(":") ?? []) {
+  const version = execFileSync(previousPath, ["--version"], { encoding: "utf8" }).trim();
+  // Release 0.N.0 has format level N.
+  const previousLevel = Number(/ 0\.(\d+)\./.exec(version)[1]);
+  const levelFlags = [`--max-format-level=${previousLevel}`];
 
-test("a rolling upgrade changes formats after the last node", { skip }, async (context) => {
-  const cluster = await UpgradeCluster.start(context);
-  for (const node of cluster.nodes) {
-    await cluster.expectFormatLevel(3);
-    await cluster.replaceNode(node, WAKEDB_PATH, "SIGTERM");
-  }
-  await cluster.finishUpgrade();
-});
+  test(`a rolling upgrade from ${version} changes formats after the last node`, async (context) => {
+    const cluster = await UpgradeCluster.start(context, previousPath);
+    for (const node of cluster.nodes) {
+      await cluster.expectFormatLevel(previousLevel);
+      await cluster.replaceNode(node, WAKEDB_PATH, "SIGTERM");
+    }
+    await cluster.finishUpgrade();
+  });
 
-test("max_format_level keeps a rollback possible through crashes", { skip }, async (context) => {
-  const cluster = await UpgradeCluster.start(context);
-  for (const node of [...cluster.nodes].reverse()) {
-    await cluster.replaceNode(node, WAKEDB_PATH, "SIGKILL", ["--max-format-level=3"]);
-  }
-  await cluster.expectFormatLevel(3);
-  for (const binaryPath of [PREVIOUS_PATH, WAKEDB_PATH]) {
-    for (const node of cluster.nodes) await cluster.replaceNode(node, binaryPath, "SIGKILL");
-  }
-  await cluster.finishUpgrade();
-});
+  test(`max_format_level keeps a rollback to ${version} possible through crashes`, async (context) => {
+    const cluster = await UpgradeCluster.start(context, previousPath);
+    for (const node of [...cluster.nodes].reverse()) {
+      await cluster.replaceNode(node, WAKEDB_PATH, "SIGKILL", levelFlags);
+    }
+    await cluster.expectFormatLevel(previousLevel);
+    for (const binaryPath of [previousPath, WAKEDB_PATH]) {
+      for (const node of cluster.nodes) await cluster.replaceNode(node, binaryPath, "SIGKILL");
+    }
+    await cluster.finishUpgrade();
+  });
 
-test(
-  "the previous release opens everything that is stored at its level",
-  { skip },
-  async (context) => {
-    const fixture = await createFixture(context, WAKEDB_PATH, ["--max-format-level=3"]);
-    await checkFixture(context, PREVIOUS_PATH, 3, fixture);
-  },
-);
+  test(`${version} opens everything that is stored at its level`, async (context) => {
+    const fixture = await createFixture(context, WAKEDB_PATH, levelFlags);
+    await checkFixture(context, previousPath, previousLevel, fixture);
+  });
+}
