@@ -65,7 +65,7 @@ struct HttpClientOptions {
   bool keeps_spare_connections = false;
   // At most one connection for which no request waits is opened per 32 responses.
   bool limits_spare_connects = false;
-  // While connects are slow, that limit applies to all connects, apart from two a second.
+  // While connects are slow, it limits how many are pending.
   bool limits_slow_connects = false;
   // After a burst of `max_connect_burst`, each worker opens one connection per
   // `min_connect_interval`; 0 means no limit. The rate and the burst shrink in proportion if

@@ -10,9 +10,11 @@ constexpr size_t kResponsesPerConnect = 32;
 constexpr size_t kMaxCredit = 64 * kResponsesPerConnect;
 // A connect that takes this much longer than the fastest one is slow.
 constexpr Duration kMaxConnectDelay = 500ms;
-// Each fast connect adds 1, so the rate grows exponentially.
-constexpr int kMinConnectsPerSecond = 2;
+// Each fast connect adds 1, so the limit doubles in each round.
+constexpr size_t kMinPendingCount = 1;
 constexpr Duration kLimitDuration = 5s;
+// The origin may have lost the pending connects, so this long after the last, one more may start.
+constexpr Duration kProbeInterval = 1s;
 
 }  // namespace
 
@@ -20,41 +22,49 @@ void ConnectThrottle::RecordResponse() {
   if (credit_ < kMaxCredit) ++credit_;
 }
 
-void ConnectThrottle::RecordCompleteConnect(TimePoint start_time, TimePoint now) {
-  const std::lock_guard lock(mutex_);
-  min_duration_ = std::min(min_duration_, now - start_time);
-  if (LimitRateIfSlow(start_time, now)) return;
-  fast_connect_time_ = std::max(fast_connect_time_, start_time);
-  if (now < limit_end_time_) ++connects_per_second_;
-}
-
-void ConnectThrottle::RecordIncompleteConnect(TimePoint start_time, TimePoint now) {
-  const std::lock_guard lock(mutex_);
-  LimitRateIfSlow(start_time, now);
-}
-
-TimePoint ConnectThrottle::TryChargeConnect(bool is_spare, TimePoint now) {
+bool ConnectThrottle::TryStartConnect(bool is_spare, TimePoint now) {
   const std::lock_guard lock(mutex_);
   const bool is_limited = now < limit_end_time_;
-  if ((!is_limited && !(is_spare && limits_spare_connects_)) || TryChargeCredit()) return now;
-  if (is_spare) return kNoDeadline;
-  if (now < next_connect_time_) return next_connect_time_;
-  next_connect_time_ = now + Duration(1s) / connects_per_second_;
-  return now;
-}
-
-bool ConnectThrottle::TryChargeCredit() {
-  if (credit_ < kResponsesPerConnect) return false;
-  credit_ -= kResponsesPerConnect;
+  if (is_limited && pending_count_ >= max_pending_count_ &&
+      (is_spare || now < last_connect_time_ + kProbeInterval))
+    return false;
+  if (is_spare && (is_limited || limits_spare_connects_)) {
+    if (credit_ < kResponsesPerConnect) return false;
+    credit_ -= kResponsesPerConnect;
+  }
+  ++pending_count_;
+  last_connect_time_ = now;
   return true;
 }
 
-bool ConnectThrottle::LimitRateIfSlow(TimePoint start_time, TimePoint now) {
+bool ConnectThrottle::FinishConnect(TimePoint start_time, TimePoint now, bool is_connected) {
+  const std::lock_guard lock(mutex_);
+  --pending_count_;
+  if (is_connected) min_duration_ = std::min(min_duration_, now - start_time);
+  if (ReduceLimitIfSlow(start_time, now)) return true;
+  if (is_connected) {
+    fast_connect_time_ = std::max(fast_connect_time_, start_time);
+    ++max_pending_count_;
+  }
+  return false;
+}
+
+void ConnectThrottle::RecordPendingConnect(TimePoint start_time, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  ReduceLimitIfSlow(start_time, now);
+}
+
+bool ConnectThrottle::IsLimited(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  return now < limit_end_time_;
+}
+
+bool ConnectThrottle::ReduceLimitIfSlow(TimePoint start_time, TimePoint now) {
   if (now - start_time <= min_duration_ + kMaxConnectDelay) return false;
   // If another connect that started later was fast, only this one's address is slow.
   if (limits_slow_connects_ && fast_connect_time_ < start_time) {
     limit_end_time_ = now + kLimitDuration;
-    connects_per_second_ = kMinConnectsPerSecond;
+    max_pending_count_ = kMinPendingCount;
   }
   return true;
 }

@@ -215,11 +215,13 @@ TimePoint ConnectionPool::StartConnects() {
       start_time = std::max(start_time, next_background_connect_time_);
     if (start_time > now) return std::min(start_time, next_stall_time);
     if (!connect_start_times_.empty())
-      throttle.RecordIncompleteConnect(connect_start_times_.front(), now);
-    start_time = throttle.TryChargeConnect(/*is_spare=*/is_covered(waiter_count), now);
-    if (start_time > now) return std::min(start_time, next_stall_time);
+      throttle.RecordPendingConnect(connect_start_times_.front(), now);
+    if (now < yield_end_time_) return yield_end_time_;
     ConnectionCharges charges = reserve_->ChargeConnection();
     if (!charges.budget.IsGranted()) return now + kBudgetPollInterval;
+    const bool is_spare = is_covered(waiter_count);
+    if (!throttle.TryStartConnect(is_spare, now))
+      return is_spare ? next_stall_time : now + kBudgetPollInterval;
     connect_refill_time_ = std::max(connect_refill_time_, now) + interval;
     next_background_connect_time_ =
         now + std::chrono::round<Duration>(
@@ -250,9 +252,8 @@ void ConnectionPool::RunConnect(ConnectionCharges charges,
   const Duration start_cpu_time = GetRuntime().GetFiberCpuTime();
   Result<std::unique_ptr<Socket>> socket = ConnectToOrigin();
   const Duration duration = GetTime() - *start_time;
-  ConnectThrottle& throttle = reserve_->GetThrottle();
-  socket ? throttle.RecordCompleteConnect(*start_time, GetTime())
-         : throttle.RecordIncompleteConnect(*start_time, GetTime());
+  if (reserve_->GetThrottle().FinishConnect(*start_time, GetTime(), socket.has_value()))
+    yield_end_time_ = GetTime() + 2 * kBudgetPollInterval;
   connect_start_times_.erase(start_time);
   if (socket) {
     UpdateMovingMean(mean_connect_duration_, duration);

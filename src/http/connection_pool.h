@@ -80,6 +80,8 @@ class ConnectionPool : public std::enable_shared_from_this<ConnectionPool> {
   // When the token bucket of new connections is full again.
   TimePoint connect_refill_time_;
   TimePoint next_background_connect_time_;
+  // After a slow connect, the other workers get the first turn at the throttle.
+  TimePoint yield_end_time_;
 
   bool is_maintenance_started_ = false;
   // Set while that fiber is suspended, which lasts until `maintenance_time_`.

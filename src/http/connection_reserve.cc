@@ -75,6 +75,8 @@ void ConnectionReserve::ReduceTargetSize(Duration connect_cpu_time) {
 }
 
 void ConnectionReserve::ExpirePeakDemand(TimePoint now) {
+  // Spare connections for the backlog of a slow origin would overload it again.
+  if (throttle_.IsLimited(now)) LimitPeakDemand(0);
   const std::lock_guard lock(mutex_);
   if (now < demand_window_end_time_) return;
   peak_demands_[1] = peak_demands_[0].exchange(0);

@@ -276,7 +276,7 @@ Result<std::shared_ptr<ObjectStore>> CreateS3Store(const S3StoreOptions& options
                                    .connect_timeout = kConnectTimeout,
                                    .keeps_spare_connections = true,
                                    .limits_spare_connects = options.is_remote,
-
+                                   .limits_slow_connects = true,
                                    .max_connect_burst = kMaxConnectBurst,
                                    .min_connect_interval = kMinConnectInterval};
   if (location.origin.uses_tls) {
@@ -284,7 +284,6 @@ Result<std::shared_ptr<ObjectStore>> CreateS3Store(const S3StoreOptions& options
   }
   ASSIGN_OR_RETURN(auto commit_client, CreateHttpClient(location.origin, client_options));
   client_options.connection_budget = std::move(budget);
-  client_options.limits_slow_connects = true;
   ASSIGN_OR_RETURN(auto client, CreateHttpClient(location.origin, std::move(client_options)));
   auto store =
       std::make_shared<S3Store>(options, location, std::move(client), std::move(commit_client));

@@ -247,6 +247,45 @@ TEST_F(ConnectionPoolTest, SaturatedOriginGetsFewHandshakes) {
   });
 }
 
+// The origin completes 700 handshakes a second, and also computes those that have timed out.
+TEST_F(ConnectionPoolTest, FleetRecoversFromAPauseOfItsOrigin) {
+  constexpr size_t kClientCount = 40;
+  options_.connect_timeout = 3s;
+  options_.limits_slow_connects = true;
+  tls_->server_cpu_time = 1400us;
+  RunWithClient([&] {
+    const TimePoint pause_time = GetTime() + 5s;
+    const TimePoint check_time = pause_time + 5s + 10s;
+    size_t slow_count = 0;
+    TaskGroup clients;
+    for (size_t index = 0; index < kClientCount; ++index) {
+      clients.SpawnTask([&] {
+        const auto client = CreateHttpClient({true, kServerAddress}, options_).value();
+        TaskGroup requests;
+        for (; GetTime() < check_time + 2s; SleepFor(AddJitter(40ms))) {
+          requests.SpawnTask([&] {
+            const TimePoint start_time = GetTime();
+            // The origin answers no request while it has a backlog.
+            for (bool is_answered = false; !is_answered && GetTime() < start_time + 10s;) {
+              const Duration timeout = tls_->idle_time > GetTime() + 1s ? 20ms : 1s;
+              is_answered = client
+                                ->SendRequest({.target = "/", .extends_deadline_by_wait = true},
+                                              GetTime() + timeout)
+                                .has_value();
+            }
+            if (start_time > check_time && GetTime() - start_time > 200ms) ++slow_count;
+          });
+        }
+      });
+    }
+    SleepUntil(pause_time);
+    tls_->idle_time = pause_time + 5s;
+    clients.JoinAll();
+    fmt::print("{} handshakes, {} slow requests\n", tls_->handshake_count.load(), slow_count);
+    EXPECT_EQ(slow_count, 0);
+  });
+}
+
 TEST_F(ConnectionPoolTest, OneStalledAddressLimitsNoConnect) {
   options_.limits_slow_connects = true;
   RunWithClient([&] {
