@@ -30,6 +30,23 @@ The home bucket's spares need no credit: a wake after a quiet period would other
 
 **The storm's p99 was 10 ms higher in both pairs,** mostly in the wide rounds of W3. That may be noise. It may also be the smaller reserve, since the peak of a sum is below the sum of the peaks. We did not find out.
 
+### Pending handshakes
+
+The limit on slow connects in the table above was a rate, and exempted commits. It is now a limit of pending handshakes, which follows the origin's own speed: 1 after a slow connect, and one more for each fast one.
+It covers the commits' client too, because it reopens a pool in a few round trips, where the rate needed seconds. One further connect a second finds an origin that has lost the pending ones.
+
+`FleetRecoversFromAPauseOfItsOrigin` has 40 clients, an origin that computes 700 handshakes a second, and a pause of 5 s. It counts the requests of over 200 ms among 2,000, from 10 s after the pause.
+
+| Version | Handshakes | Slow requests |
+|---|---|---|
+| No limit, as in 0.4.0 | The run did not end in 200 s of real time | |
+| The rate | 7,890 | 1,988 |
+| The pending limit | 8,751 | 2,011 |
+| **Also no spares for the demand during the limit** | 2,806 | 0 |
+
+We had expected the limit to suffice. But the backlog of the pause counted as the peak demand, so when the limit ended, all clients opened a hundred spares at once, and that was the next pause.
+We did not measure the rate together with the last change.
+
 ## Load shedding
 
 `LoadShedder` owns the rate of a node's optional attempts on one bucket. It needs no agreement between nodes, because all of them see the same queue.
@@ -54,6 +71,19 @@ The model has no connections. Each row is one seed, with p50 / p99 in ms.
 | Fair, 3,200, 50 to 60 | 2,175 / 2,496 | 0 | 49 / 147 | 0.3% |
 
 `SharedBucketTest` runs a quarter of this fleet. Its four cases fail without the shedder.
+
+### Slow or saturated
+
+One node cannot tell a slow bucket from a queue that other nodes fill. But all nodes shed together, so a delay that does not fall between two periods of 1.5 s at the lowest rate is not due to optional requests.
+Its mean is then subtracted, until the bucket's delay falls below half of it. Periods in which a fifth of the attempts time out do not count. Reads and writes have separate baselines.
+
+| Rate that counts as low | Result |
+|---|---|
+| 1 MiB/s | 30 nodes at that rate still saturate the link of `SharedBucketTest`. They adopted their own queue, and the commit p50 was 287 ms against a bound of 200. |
+| **256 KiB/s** | That test passes, and so do the five scripts of [`core-602`](bugs/core-602-slow-bucket-is-taken-for-saturated.md). |
+
+**Cost:** in the row "FIFO, 3,200, 50 to 60" above, commits now take 178 / 580 ms instead of 127 / 285, and their p99 was still rising. Distant nodes with one or two samples in a period sometimes adopt a real queue. The other rows are unchanged within their noise.
+Marking only the reads of replicas as optional would also spare a substitute's reads the first seconds of pacing, and was not built.
 
 ### What failed
 
@@ -112,4 +142,3 @@ We did not separate the host's share of that from the node's.
 - Nothing limits a burst before its first slow response. The FIFO model queues 8 s of packs in one second, and needs 30 s to recover.
 - A lasting overload on the fair link leaves few replicas open: each needs two packs within 5 s, and a node's rate is spread over all that wait.
 - A region's own first attempts are limited only by their congestion windows.
-- A bucket that becomes slower without being saturated also has its optional requests paced, for 5 to 10 minutes.

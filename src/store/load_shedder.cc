@@ -34,6 +34,13 @@ constexpr double kMaxSampleWeight = 1.0 / 8;
 constexpr double kMaxSheddingSampleWeight = 1.0 / 2;
 // The lowest latency of one to two such windows counts as that of an idle bucket.
 constexpr Duration kBaselineWindow = 5min;
+// At 256 KiB/s and below, a queue of optional attempts drains. If the delay then falls by less than
+// kMinDrainedDelay from one period to the next, the bucket is slow by itself.
+constexpr int kLowRateHalvingCount = 8;
+constexpr Duration kPeriodDuration = 1500ms;
+constexpr Duration kMinDrainedDelay = 50ms;
+// A period with fewer answers per timeout says nothing about the latency.
+constexpr int64_t kMinAnswersPerTimeout = 4;
 // A body needs a round trip for each doubling of TCP's window, and then flows at least this fast.
 constexpr double kInitialTcpWindowBytes = 16 * kKiB;
 constexpr double kMinTransferBytesPerSecond = 5e6;
@@ -43,7 +50,10 @@ constexpr double kMinTransferBytesPerSecond = 5e6;
 void LoadShedder::RecordSample(const Sample& sample) {
   const std::lock_guard lock(mutex_);
   const TimePoint now = GetTime();
-  const Duration delay = EstimateQueueingDelay(sample, now);
+  const bool is_rate_low =
+      recovery_time_.load() > sample_time_ + options_.doubling_time * kLowRateHalvingCount;
+  const Duration delay =
+      (sample.is_write ? write_baseline_ : read_baseline_).RecordSample(sample, is_rate_low, now);
   const Duration interval = std::min(now - std::exchange(sample_time_, now), kMaxSampleInterval);
   const bool is_shedding = IsShedding();
   const double weight =
@@ -91,8 +101,14 @@ void LoadShedder::CorrectCharge(uint64_t charged_bytes, uint64_t actual_bytes) {
                  static_cast<double>(std::min(charged_bytes, kMaxInitialChargeBytes));
 }
 
-Duration LoadShedder::EstimateQueueingDelay(const Sample& sample, TimePoint now) {
-  if (!sample.is_answered) return kMaxSampledDelay;
+Duration LoadShedder::Baseline::RecordSample(const Sample& sample, bool is_rate_low,
+                                             TimePoint now) {
+  if (now >= period_.end_time) FinishPeriod(now);
+  period_.is_rate_low &= is_rate_low;
+  if (!sample.is_answered) {
+    ++period_.timeout_count;
+    return kMaxSampledDelay;
+  }
   const Duration first_byte_latency = sample.first_byte_latency.value_or(sample.latency);
   if (now >= window_end_time_) {
     min_latencies_ = {first_byte_latency, min_latencies_[0]};
@@ -105,7 +121,21 @@ Duration LoadShedder::EstimateQueueingDelay(const Sample& sample, TimePoint now)
       ScaleDuration(1s, sample.size_bytes / kMinTransferBytesPerSecond);
   const Duration delay = std::max(sample.latency - idle_latency,
                                   sample.first_byte_latency.value_or(baseline) - baseline);
-  return std::min(delay, kMaxSampledDelay);
+  ++period_.answer_count;
+  period_.total_delay += delay;
+  return std::min(delay - service_delay_, kMaxSampledDelay);
+}
+
+void LoadShedder::Baseline::FinishPeriod(TimePoint now) {
+  const Period period = std::exchange(period_, {.end_time = now + kPeriodDuration});
+  const std::optional<Duration> previous_delay = std::exchange(low_rate_delay_, std::nullopt);
+  if (period.answer_count <= kMinAnswersPerTimeout * period.timeout_count) return;
+  const Duration delay = period.total_delay / period.answer_count;
+  if (delay < service_delay_ / 2) service_delay_ = delay;
+  if (!period.is_rate_low) return;
+  low_rate_delay_ = delay;
+  if (previous_delay && delay > *previous_delay - kMinDrainedDelay)
+    service_delay_ = std::min(delay, *previous_delay);
 }
 
 Duration LoadShedder::ChargeOrGetWait(uint64_t size_bytes) {

@@ -352,7 +352,8 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     plan_.limiter->ReleasePermit(permit, {has_timed_out ? StoreOutcome::kTimeout : outcome,
                                           store_latency, size_bytes, scheduling_delay_});
     if (IsDecided(outcome) || has_timed_out || outcome == StoreOutcome::kTimeout) {
-      LoadShedder::Sample sample{store_latency, {}, size_bytes, IsDecided(outcome)};
+      LoadShedder::Sample sample{
+          store_latency, {}, size_bytes, IsDecided(outcome), IsWrite(plan_.operation)};
       if (transfer.size_bytes > 0)
         sample.first_byte_latency = transfer.start_time - start_time - progress.connection_wait;
       if (scheduling_delay_ <= kMaxSampledSchedulingDelay) plan_.shedder->RecordSample(sample);

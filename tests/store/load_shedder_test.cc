@@ -48,13 +48,45 @@ TEST_F(LoadShedderTest, RateFallsWithTheDelayAndReturnsWithoutSamples) {
   });
 }
 
-TEST_F(LoadShedderTest, LastingLatencyBecomesTheBaseline) {
+TEST_F(LoadShedderTest, LatencyThatOutlastsALowRateBecomesTheBaseline) {
   RunSimulation(1, [&](Simulation&) {
     RecordSamples(100, {20ms});
-    RecordSamples(6000, {800ms});
+    RecordSamples(300, {800ms});
     EXPECT_TRUE(shedder_.IsShedding());
-    RecordSamples(60'000, {800ms});
+    for (int index = 0; index < 1200; ++index) {
+      RecordSamples(1, {300ms});
+      RecordSamples(1, {1300ms});
+    }
     EXPECT_FALSE(shedder_.IsShedding());
+    // A queue on top of it counts, and so does one after the bucket has recovered.
+    RecordSamples(200, {1400ms});
+    EXPECT_TRUE(shedder_.IsShedding());
+    RecordSamples(2000, {20ms});
+    ASSERT_FALSE(shedder_.IsShedding());
+    RecordSamples(200, {400ms});
+    EXPECT_TRUE(shedder_.IsShedding());
+  });
+}
+
+TEST_F(LoadShedderTest, DrainingQueueAndTimeoutsDoNotBecomeTheBaseline) {
+  RunSimulation(1, [&](Simulation&) {
+    RecordSamples(100, {20ms});
+    for (int index = 0; index < 1000; ++index) {
+      RecordSamples(1, {3s});
+      RecordSamples(1, {.latency = 5s, .is_answered = false});
+    }
+    for (Duration latency = 3s; latency > 1s; latency -= 100ms) RecordSamples(100, {latency});
+    EXPECT_NEAR(CountGrantedAttempts(1s), 10, 3);
+  });
+}
+
+TEST_F(LoadShedderTest, WritesThatAreSlowerThanReadsAreNoOverload) {
+  RunSimulation(1, [&](Simulation&) {
+    for (int index = 0; index < 20; ++index) {
+      RecordSamples(1, {20ms});
+      RecordSamples(50, {.latency = 500ms, .is_write = true});
+      ASSERT_FALSE(shedder_.IsShedding());
+    }
   });
 }
 
