@@ -43,7 +43,7 @@ typescript:
 # These tests have one thread. Their fibers exhaust ThreadSanitizer's memory, take it minutes, or
 # exceed their statement timeouts. database.WriteQueueTest has several threads.
 CLUSTER_SIMULATIONS = cluster\.Membership|database\.[^W]
-PART_SIMULATIONS = log\.TakeoverRaceTest|log\.StreamRecoveryTest|storage\.ModelTest
+PART_SIMULATIONS = log\.TakeoverRaceTest|log\.StreamRecoveryTest|storage\.ModelTest|log\..*(LogRecovery|BulkCommit|LogCongestion)Test
 FLEET_SIMULATIONS = store\.FleetTest|store\..*ToleratesTransientFaults|store\..*SaturatedLinkTest
 SQL_SUITES = Runahead|Differential|OutlineAccuracy|ScratchFile|SqlitePageCache|Transaction|SandboxFuzz
 SQL_WORKLOADS = sql\.([A-Za-z]*/)?($(SQL_SUITES))|sql\.SandboxTest\..*Slow|bench\.Schemas/

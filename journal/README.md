@@ -7,6 +7,7 @@ Each entry records one design decision: the problem, the options that were tried
 
 - [The commit path](commit-path.md)
 - [Group commit: batch interval, window and acknowledgement order](group-commit.md)
+- [The log on a congested uplink](log-congestion.md)
 - [The CPU time of a commit](commit-cost.md)
 - [Page deltas in log records](page-deltas.md)
 - [Page misses without the write lock](optimistic-writes.md)
@@ -175,6 +176,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Drivers in the simulation](driver-simulation.md)
 - [Model checking the protocol as built](model-checking.md)
 - [History checker](history-checker.md)
+- [Which takeovers the history test requires](required-takeovers.md)
 - [Fuzzing behind checksums, and the sanitizers](fuzzing.md)
 - [Distinct types for positions and ids](distinct-types.md)
 - [Design review](design-review.md)

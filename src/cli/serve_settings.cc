@@ -161,7 +161,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
   add_settings("Log", {
     BindSetting("stream_per_database", database.stream_per_database, "Give each awake database its own log stream, for comparison. It multiplies store requests, and slows wakes and takeovers."),
     BindEnumSetting("page_encoding", storage.page_encoding, {"xor", "image", "dictionary"}, "How a log record stores a changed page: xor, image (more bytes) or dictionary (more CPU)."),
-    BindSetting("log_window", stream.window, "Log slots in flight (W)."),
+    BindSetting("log_window", stream.window, "Log slots in flight (W), of which one is kept for lease probes."),
     BindSetting("lease_duration", stream.lease_duration, "How long one store request lets an owner serve reads (L)."),
     BindSetting("batch_interval", stream.batch_interval, "Least time between two log segments that are not full.", kAllowZero),
     BindSetting("min_batch_interval", stream.min_batch_interval, "On a faster store, batch_interval falls to half the PUT latency, down to this.", kAllowZero),

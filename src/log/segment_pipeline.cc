@@ -8,6 +8,16 @@
 namespace wakedb {
 namespace {
 
+// A record is repeated for 4.5 batch intervals: about the median latency of a PUT and a half.
+constexpr int kRepetitionHalfIntervals = 9;
+// A slow PUT is overtaken by later ones. If none overtakes it for this long, they wait in a queue.
+constexpr Duration kCongestionDelay = 200ms;
+// Long enough for that queue to drain.
+constexpr Duration kCongestionDuration = 2s;
+// The bulk bytes in flight take the store about this long, which is half of the default lease.
+constexpr Duration kBulkRateInterval = 500ms;
+constexpr size_t kMinBulkWindowBytes = 4 * kMiB;
+
 size_t GetRecordSize(const LogRecord& record) { return sizeof(record) + record.payload.size(); }
 
 }  // namespace
@@ -31,41 +41,78 @@ Status SegmentPipeline::QueueRecord(const std::shared_ptr<AppenderState>& append
                      range->database_id.ToString(), range->epoch, range->last_lsn);
   }
   range->last_lsn = lsn;
-  queued_bytes_ += GetRecordSize(*record);
-  unconfirmed_bytes_ += GetRecordSize(*record);
-  queue_.push_back({appender, std::move(record)});
+  const size_t size = GetRecordSize(*record);
+  unconfirmed_bytes_ += size;
+  appender->unconfirmed_bytes += size;
+  const auto tenant = reinterpret_cast<uintptr_t>(appender.get());
+  // An appender's records keep their order, because `queue_` is served first.
+  if (appender->unconfirmed_bytes > options_.target_segment_bytes ||
+      bulk_queue_.GetTenantLength(tenant) > 0) {
+    queued_bulk_bytes_ += size;
+    bulk_queue_.PushValue(tenant, {appender, std::move(record)});
+  } else {
+    queued_bytes_ += size;
+    queue_.push_back({appender, std::move(record)});
+  }
   return {};
 }
 
-SegmentBatch SegmentPipeline::StartSlot() {
+bool SegmentPipeline::CanSendBulkRecord() const {
+  return bulk_queue_.GetLength() > 0 &&
+         attempted_bulk_bytes_ < std::max(kMinBulkWindowBytes, confirmed_bulk_bytes_);
+}
+
+std::optional<SegmentPipeline::QueuedRecord> SegmentPipeline::TakeQueuedRecord(SlotState& state) {
+  if (state.byte_count >= options_.target_segment_bytes) return {};
+  if (!queue_.empty()) {
+    QueuedRecord queued = std::move(queue_.front());
+    queue_.pop_front();
+    queued_bytes_ -= GetRecordSize(*queued.record);
+    state.byte_count += GetRecordSize(*queued.record);
+    return queued;
+  }
+  if (!CanSendBulkRecord()) return {};
+  // Other records do not wait for the upload of bulk records that can fill their own segment.
+  if (state.byte_count > state.bulk_byte_count &&
+      queued_bulk_bytes_ >= options_.target_segment_bytes)
+    return {};
+  QueuedRecord queued = bulk_queue_.PopValue();
+  const size_t size = GetRecordSize(*queued.record);
+  queued_bulk_bytes_ -= size;
+  attempted_bulk_bytes_ += size;
+  state.byte_count += size;
+  state.bulk_byte_count += size;
+  return queued;
+}
+
+SegmentBatch SegmentPipeline::StartSlot(TimePoint now) {
   WAKEDB_CHECK(CanStartSlot() || CanRepeatSlot());
+  LimitRepetition(now);
   SegmentBatch batch{.header = {.stream_id = stream_id_,
                                 .slot = GetNextSlot(),
                                 .confirmed_watermark = confirmed_watermark_,
                                 .previous_directory = std::exchange(last_directory_, {})},
                      .first_copied_slot = std::max(first_slot_, first_copied_slot_)};
-  SlotState& state =
-      slots_.emplace_back(SlotState{.repeated_slot_count = repeatable_records_.size()});
+  SlotState& state = slots_.emplace_back(
+      SlotState{.start_time = now, .repeated_slot_count = repeatable_records_.size()});
   SlotRecords& records = *repeatable_records_.emplace_back(std::make_shared<SlotRecords>());
   std::unordered_map<const AppenderState*, size_t> run_indexes;
-  for (; !queue_.empty() && records.byte_count < options_.target_segment_bytes;
-       queue_.pop_front()) {
-    auto& [appender, record] = queue_.front();
+  while (std::optional<QueuedRecord> queued = TakeQueuedRecord(state)) {
+    auto& [appender, record] = *queued;
     const auto [entry, is_new] = run_indexes.try_emplace(appender.get(), records.runs.size());
     if (is_new) {
       records.runs.emplace_back();
       state.appenders.push_back(std::move(appender));
     }
-    records.byte_count += GetRecordSize(*record);
     records.runs[entry->second].push_back(std::move(record));
   }
-  queued_bytes_ -= records.byte_count;
+  records.byte_count = state.byte_count;
   repeatable_bytes_ += records.byte_count;
-  state.byte_count = records.byte_count;
 
   for (size_t index = 0; index < records.runs.size(); ++index) {
     AppenderState& appender = *state.appenders[index];
-    const AppenderState::Run run{batch.header.slot, records.runs[index].back()->commit.lsn};
+    AppenderState::Run run{batch.header.slot, records.runs[index].back()->commit.lsn};
+    for (const RecordRef& record : records.runs[index]) run.byte_count += GetRecordSize(*record);
     appender.first_queued_lsn = run.last_lsn + 1;
     appender.unconfirmed_runs.push_back(run);
     if (run.last_lsn > appender.released_lsn) {
@@ -77,8 +124,26 @@ SegmentBatch SegmentPipeline::StartSlot() {
   for (const auto& part : batch.parts) {
     std::ranges::transform(part->runs, std::back_inserter(last_directory_), GetRecordRange);
   }
-  while (repeatable_bytes_ > options_.max_repeated_bytes) DropOldestRepeatableSlot();
+  LimitRepetition(now);
   return batch;
+}
+
+void SegmentPipeline::LimitRepetition(TimePoint now) {
+  if (first_unanswered_slot_ < GetNextSlot() &&
+      now - GetSlot(first_unanswered_slot_).start_time > kCongestionDelay)
+    congestion_end_time_ = now + kCongestionDuration;
+  const TimePoint min_start_time = now - options_.batch_interval * kRepetitionHalfIntervals / 2;
+  while (!repeatable_records_.empty() &&
+         (now < congestion_end_time_ || repeatable_bytes_ > options_.max_repeated_bytes ||
+          GetSlot(GetFirstRepeatableSlot()).start_time < min_start_time))
+    DropOldestRepeatableSlot();
+}
+
+void SegmentPipeline::ExpireBulkConfirmations(TimePoint now) {
+  for (;
+       !bulk_confirmations_.empty() && bulk_confirmations_.front().first < now - kBulkRateInterval;
+       bulk_confirmations_.pop_front())
+    confirmed_bulk_bytes_ -= bulk_confirmations_.front().second;
 }
 
 void SegmentPipeline::DropOldestRepeatableSlot() {
@@ -86,8 +151,15 @@ void SegmentPipeline::DropOldestRepeatableSlot() {
   repeatable_records_.pop_front();
 }
 
-std::vector<Confirmation> SegmentPipeline::ConfirmSlot(SlotNumber slot) {
+std::vector<Confirmation> SegmentPipeline::ConfirmSlot(SlotNumber slot, TimePoint now) {
   GetSlot(slot).is_confirmed = true;
+  first_unanswered_slot_ = std::max(first_unanswered_slot_, slot + 1);
+  ExpireBulkConfirmations(now);
+  if (const size_t bulk_byte_count = GetSlot(slot).bulk_byte_count; bulk_byte_count > 0) {
+    attempted_bulk_bytes_ -= bulk_byte_count;
+    confirmed_bulk_bytes_ += bulk_byte_count;
+    bulk_confirmations_.emplace_back(now, bulk_byte_count);
+  }
   unconfirmed_bytes_ -= GetSlot(slot).byte_count;
   while (GetFirstRepeatableSlot() <= slot) DropOldestRepeatableSlot();
   std::vector<Confirmation> confirmations;
@@ -115,6 +187,7 @@ void SegmentPipeline::CollectConfirmations(SlotNumber slot,
     std::optional<Lsn> confirmed_lsn;
     for (; !runs.empty() && CanAcknowledgeSlot(runs.front().slot); runs.pop_front()) {
       confirmed_lsn = runs.front().last_lsn;
+      appender->unconfirmed_bytes -= runs.front().byte_count;
     }
     if (confirmed_lsn) confirmations.push_back({std::move(appender), *confirmed_lsn});
   }

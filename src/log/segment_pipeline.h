@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/fair_queue.h"
 #include "log/segment.h"
 #include "log/stream_writer.h"
 #include "runtime/sync.h"
@@ -17,6 +18,7 @@ struct AppenderState {
   struct Run {
     SlotNumber slot = 0;
     Lsn last_lsn = 0;
+    size_t byte_count = 0;
   };
 
   StreamWriter::ConfirmationHandler on_confirmed;
@@ -25,6 +27,8 @@ struct AppenderState {
   std::optional<RecordRange> appended_range;
   Lsn first_queued_lsn = 0;
   Lsn released_lsn = 0;
+  // Of its records that are queued or wait for their confirmation.
+  size_t unconfirmed_bytes = 0;
   std::deque<Run> unconfirmed_runs;
   std::deque<Run> unreleased_runs;
 };
@@ -50,32 +54,51 @@ struct Confirmation {
   Lsn lsn = 0;
 };
 
-// The bookkeeping of a stream writer, without I/O or time: assigns records to slots (A1, A6), and
-// decides which are confirmed (A3) and which slots can be trimmed (G1). Not thread-safe.
+// The bookkeeping of a stream writer, without I/O or a clock: assigns records to slots (A1, A6),
+// and decides which are confirmed (A3) and which slots can be trimmed (G1). What it uploads for a
+// record does not grow with the store's latency (journal/log-congestion.md). Not thread-safe.
+//
+// A record is *bulk* if it takes its appender above one segment of unconfirmed bytes. Bulk records
+// yield to the others, and only as many are in flight as the store has recently confirmed.
 class SegmentPipeline {
  public:
   SegmentPipeline(StreamId stream_id, const StreamOptions& options)
       : stream_id_(stream_id), options_(options) {}
 
   Status QueueRecord(const std::shared_ptr<AppenderState>& appender, RecordRef record);
-  // Assigns the oldest queued records to the next slot. Requires CanStartSlot() or
-  // CanRepeatSlot().
-  SegmentBatch StartSlot();
+  // Assigns queued records to the next slot. Requires CanStartSlot() or CanRepeatSlot().
+  SegmentBatch StartSlot(TimePoint now);
   // Returns the appenders whose confirmed LSN rose.
-  std::vector<Confirmation> ConfirmSlot(SlotNumber slot);
+  std::vector<Confirmation> ConfirmSlot(SlotNumber slot, TimePoint now);
   void ReleaseRecords(AppenderState& appender, Lsn lsn);
   // Erases the leading slots that are confirmed and released, and returns the first other slot.
   SlotNumber AdvanceTrimSlot();
   // No later summary slot copies a slot that has been started.
   void ExcludeStartedSlotsFromCopies() { first_copied_slot_ = GetNextSlot(); }
 
-  bool IsWindowOpen() const { return GetNextSlot() < confirmed_watermark_ + options_.window; }
-  bool CanStartSlot() const { return !queue_.empty() && IsWindowOpen(); }
+  // F1: whether a 404 for GetNextSlot() proves that the stream is open.
+  bool CanProbeSlot() const { return GetUsedSlotCount() < options_.window; }
+  bool IsWindowOpen() const {
+    return GetUsedSlotCount() <
+           std::max(options_.window - (options_.reserves_probe_slot ? 1 : 0), 1U);
+  }
+  bool CanStartSlot() const { return (!queue_.empty() || CanSendBulkRecord()) && IsWindowOpen(); }
   bool CanRepeatSlot() const { return repeatable_bytes_ > 0 && IsWindowOpen(); }
   // Whether less than half of the window is in use.
-  bool HasSpareSlots() const { return GetNextSlot() < confirmed_watermark_ + options_.window / 2; }
-  bool HasFullSegment() const { return queued_bytes_ >= options_.target_segment_bytes; }
-  bool HasCapacity() const { return unconfirmed_bytes_ < options_.max_unconfirmed_bytes; }
+  bool HasSpareSlots() const { return GetUsedSlotCount() < options_.window / 2; }
+  bool HasFullSegment() const {
+    return queued_bytes_ + (CanSendBulkRecord() ? queued_bulk_bytes_ : 0) >=
+           options_.target_segment_bytes;
+  }
+  // An appender may hold as much as is left for the others.
+  bool HasCapacity(const AppenderState* appender) const {
+    return unconfirmed_bytes_ + (appender != nullptr ? appender->unconfirmed_bytes : 0) <
+           options_.max_unconfirmed_bytes;
+  }
+  // Requires an unconfirmed slot.
+  TimePoint GetOldestAttemptTime() const {
+    return slots_[confirmed_watermark_ - first_slot_].start_time;
+  }
   bool IsHoldingBackTrim(const AppenderState& appender) const;
   SlotNumber GetNextSlot() const { return first_slot_ + slots_.size(); }
   SlotNumber GetConfirmedWatermark() const { return confirmed_watermark_; }
@@ -87,11 +110,13 @@ class SegmentPipeline {
   };
 
   struct SlotState {
+    TimePoint start_time;
     bool is_confirmed = false;
     // Whether it or a slot that repeats its records is confirmed.
     bool are_records_stored = false;
     size_t repeated_slot_count = 0;
     size_t byte_count = 0;
+    size_t bulk_byte_count = 0;
     size_t unreleased_run_count = 0;
     // Emptied when the slot's confirmation is reported.
     std::vector<std::shared_ptr<AppenderState>> appenders;
@@ -99,7 +124,13 @@ class SegmentPipeline {
 
   SlotState& GetSlot(SlotNumber slot) { return slots_[slot - first_slot_]; }
   SlotNumber GetFirstRepeatableSlot() const { return GetNextSlot() - repeatable_records_.size(); }
+  uint64_t GetUsedSlotCount() const { return GetNextSlot() - confirmed_watermark_; }
+  bool CanSendBulkRecord() const;
+  // Returns the next record of the slot `state`, and charges it to that slot.
+  std::optional<QueuedRecord> TakeQueuedRecord(SlotState& state);
+  void LimitRepetition(TimePoint now);
   void DropOldestRepeatableSlot();
+  void ExpireBulkConfirmations(TimePoint now);
   bool CanAcknowledgeSlot(SlotNumber slot);
   void CollectConfirmations(SlotNumber slot, std::vector<Confirmation>& confirmations);
 
@@ -107,6 +138,13 @@ class SegmentPipeline {
   const StreamOptions options_;
   std::deque<QueuedRecord> queue_;
   size_t queued_bytes_ = 0;
+  // By the address of their appender.
+  FairQueue<QueuedRecord> bulk_queue_;
+  size_t queued_bulk_bytes_ = 0;
+  size_t attempted_bulk_bytes_ = 0;
+  // The recently confirmed bytes of bulk records, and their sum.
+  std::deque<std::pair<TimePoint, size_t>> bulk_confirmations_;
+  size_t confirmed_bulk_bytes_ = 0;
   // Queued or in an unconfirmed slot.
   size_t unconfirmed_bytes_ = 0;
   // The attempted slots from `first_slot_` on.
@@ -119,6 +157,10 @@ class SegmentPipeline {
   // What the next slot repeats: the records of the slots directly before it (A6).
   std::deque<std::shared_ptr<SlotRecords>> repeatable_records_;
   size_t repeatable_bytes_ = 0;
+  // The first slot above all confirmed ones.
+  SlotNumber first_unanswered_slot_ = 0;
+  // Until then the store counts as congested, and no slot repeats a record.
+  TimePoint congestion_end_time_ = TimePoint::min();
 };
 
 }  // namespace wakedb

@@ -28,6 +28,9 @@ constexpr int kHedgeWindowDivisor = 4;
 // The slots that follow that of a hedged record. PUTs of different keys are more independent than
 // attempts of one (journal/first-transaction.md).
 constexpr size_t kHedgeSlotCount = 2;
+// Once half of the window is in use, slots are apart by the oldest one's age divided by this. The
+// other half then lasts 40 times as long as the first, so one slow upload stops no other commit.
+constexpr int kPacingAgeDivisor = 8;
 constexpr Duration kFailedSlotRetryDelay = 200ms;
 constexpr uint64_t kDeleteBatchSize = 1024;
 // A running writer spreads a batch over this many round trips. A burst would occupy the connections
@@ -85,19 +88,31 @@ class PipelinedWriter final : public StreamWriter,
                       hedges_first_record});
   }
 
-  Status WaitForCapacity(TimePoint deadline) override {
+  Status WaitForCapacity(TimePoint deadline, const LogAppender* appender) override {
     // In an outage, a record would only turn its request's refusal into an unknown outcome.
     const TimePoint stall_time = GetTime() - options_.lease_duration - kMinProbeTimeout;
     if (const TimePoint proof_time = proof_time_;
         proof_time != TimePoint::min() && proof_time < stall_time)
       RETURN_IF_ERROR(WaitForProof(deadline, {.arrival_time = stall_time}));
     std::unique_lock lock(mutex_);
-    if (!progress_.WaitUntil(lock, deadline, [&] { return stopped_ || pipeline_.HasCapacity(); })) {
+    // Probes succeed in an outage of writes.
+    if (!progress_.WaitUntil(lock, deadline, [&] {
+          return stopped_ || !IsPacing() ||
+                 std::max(last_confirmation_time_, pipeline_.GetOldestAttemptTime()) >= stall_time;
+        })) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "the object store confirms no slot of log stream {}", GetId().ToString());
+    }
+    const AppenderState* const state =
+        appender != nullptr ? &static_cast<const Appender*>(appender)->GetState() : nullptr;
+    if (!progress_.WaitUntil(lock, deadline,
+                             [&] { return stopped_ || pipeline_.HasCapacity(state); })) {
       lock.unlock();
       static RefusalReporter reporter("log");
       return reporter.RefuseRequest(
           /*database_name=*/{},
-          fmt::format("the log has {} or more unconfirmed bytes", options_.max_unconfirmed_bytes));
+          fmt::format("the database has its share of the log's {} unconfirmed bytes",
+                      options_.max_unconfirmed_bytes));
     }
     return CheckRunning();
   }
@@ -167,6 +182,9 @@ class PipelinedWriter final : public StreamWriter,
       return writer_->pipeline_.IsHoldingBackTrim(*state_);
     }
 
+    // Needs the writer's mutex.
+    const AppenderState& GetState() const { return *state_; }
+
    private:
     const std::shared_ptr<PipelinedWriter> writer_;
     const std::shared_ptr<AppenderState> state_;
@@ -216,31 +234,49 @@ class PipelinedWriter final : public StreamWriter,
     return pipeline_.HasFullSegment() || (has_hedged_record_ && pipeline_.HasSpareSlots());
   }
 
+  // Needs `mutex_`.
+  bool IsPacing() const {
+    return !pipeline_.HasSpareSlots() &&
+           pipeline_.GetConfirmedWatermark() < pipeline_.GetNextSlot();
+  }
+
+  // When the slot that follows one of `start_time` is due. Needs `mutex_`.
+  TimePoint GetBatchTime(TimePoint start_time, Duration interval) const {
+    if (!IsPacing()) return start_time + interval;
+    const Duration age = start_time - pipeline_.GetOldestAttemptTime();
+    return start_time + std::max(interval, age / kPacingAgeDivisor);
+  }
+
   void RunBatchLoop() {
-    TimePoint next_batch_time = GetTime();
+    TimePoint start_time = GetTime();
+    Duration interval{};
     std::unique_lock lock(mutex_);
     while (true) {
       batch_ready_.WaitUntil(lock, kNoDeadline,
                              [&] { return stopped_ || pipeline_.CanStartSlot(); });
-      const bool is_busy = GetTime() < next_batch_time;
-      batch_ready_.WaitUntil(lock, next_batch_time, [&] {
-        return stopped_ || IsBatchDue() || GetTime() >= next_batch_time;
+      const TimePoint batch_time = GetBatchTime(start_time, interval);
+      const bool is_busy = GetTime() < batch_time;
+      const auto is_due = [&] { return IsBatchDue() || GetTime() >= batch_time; };
+      batch_ready_.WaitUntil(lock, batch_time, [&] {
+        return stopped_ || is_due() || GetBatchTime(start_time, interval) < batch_time;
       });
       if (stopped_) return;
-      const Duration interval = std::min(
-          options_.batch_interval, std::max(options_.min_batch_interval, mean_slot_latency_ / 2));
-      next_batch_time = GetTime() + interval;
+      // A confirmation can bring the slot forward, or lower the limit of bulk bytes.
+      if (!is_due() || !pipeline_.CanStartSlot()) continue;
+      start_time = GetTime();
+      interval = std::min(options_.batch_interval,
+                          std::max(options_.min_batch_interval, mean_slot_latency_ / 2));
       const bool is_hedged = std::exchange(has_hedged_record_, false) && pipeline_.HasSpareSlots();
-      SegmentBatch batch = pipeline_.StartSlot();
+      SegmentBatch batch = pipeline_.StartSlot(start_time);
       const bool expects_repetition =
-          (is_busy || is_hedged) &&
+          (is_busy || is_hedged) && pipeline_.CanRepeatSlot() &&
           2 * batch.parts.back()->byte_count <= options_.max_repeated_bytes;
       const Duration min_hedge_interval =
           expects_repetition ? interval * options_.window / kHedgeWindowDivisor : Duration();
       SpawnSlotWrite(std::move(batch), min_hedge_interval);
       if (!is_hedged || !expects_repetition) continue;
       for (size_t count = 0; count < kHedgeSlotCount && pipeline_.CanRepeatSlot(); ++count)
-        SpawnSlotWrite(pipeline_.StartSlot(), min_hedge_interval);
+        SpawnSlotWrite(pipeline_.StartSlot(start_time), min_hedge_interval);
     }
   }
 
@@ -283,8 +319,9 @@ class PipelinedWriter final : public StreamWriter,
       // The cap keeps one stalled PUT from changing the interval.
       mean_slot_latency_ +=
           (std::min(latency, 4 * options_.batch_interval) - mean_slot_latency_) / kLatencySmoothing;
-      if (!pipeline_.IsWindowOpen()) batch_ready_.NotifyAll();
-      confirmations = pipeline_.ConfirmSlot(slot);
+      last_confirmation_time_ = GetTime();
+      confirmations = pipeline_.ConfirmSlot(slot, last_confirmation_time_);
+      if (pipeline_.CanStartSlot()) batch_ready_.NotifyAll();
       ExtendLeaseLocked(first_attempt_time, wall_time);
     }
     for (const auto& [appender, lsn] : confirmations) appender->on_confirmed(lsn);
@@ -311,7 +348,7 @@ class PipelinedWriter final : public StreamWriter,
       const std::lock_guard lock(mutex_);
       // Read under the lock: the probed slot must be unattempted at this time.
       const TimePoint now = GetTime();
-      if (pipeline_.IsWindowOpen() &&
+      if (pipeline_.CanProbeSlot() &&
           lease_expiry_.load() <= now + options_.lease_duration - interval) {
         SpawnFiber([self = shared_from_this(), slot = pipeline_.GetNextSlot(), now,
                     wall_time = GetWallTime()] { self->ProbeSlot(slot, now, wall_time); });
@@ -326,7 +363,7 @@ class PipelinedWriter final : public StreamWriter,
     if (std::exchange(is_serving_probe_requests_, true)) return;
     SpawnSystemFiber([this, self = shared_from_this()] {
       std::unique_lock lock(mutex_);
-      while (std::exchange(is_probe_requested_, false) && pipeline_.IsWindowOpen()) {
+      while (std::exchange(is_probe_requested_, false) && pipeline_.CanProbeSlot()) {
         const SlotNumber slot = pipeline_.GetNextSlot();
         const TimePoint now = GetTime();
         const WallTime wall_time = GetWallTime();
@@ -405,6 +442,7 @@ class PipelinedWriter final : public StreamWriter,
   std::mutex mutex_;
   SegmentPipeline pipeline_;
   Duration mean_slot_latency_ = 2 * options_.batch_interval;
+  TimePoint last_confirmation_time_ = TimePoint::min();
   ConditionVariable batch_ready_;
   // A slot was confirmed, or the lease was renewed.
   ConditionVariable progress_;

@@ -11,8 +11,11 @@
 namespace wakedb {
 
 struct StreamOptions {
-  // W: slot n is attempted only when every slot up to n - W is confirmed (A1).
+  // W: slot n is attempted or probed only when every slot up to n - W is confirmed (A1, F1).
   uint32_t window = 64;
+  // Keeps the last slot of the window free for probes, so that reads outlast slow PUTs. Turn it off
+  // only to test readers on a full window, which release 0.4.0 writes (journal/log-congestion.md).
+  bool reserves_probe_slot = true;
   // L: how long a confirmed slot or a probe lets the owner treat its state as fresh (F1).
   Duration lease_duration = 1s;
   // Least time between the first attempts of two slots, unless a segment is full. The default keeps
@@ -94,10 +97,11 @@ class StreamWriter {
   virtual std::shared_ptr<LogAppender> CreateAppender(ConfirmationHandler on_confirmed,
                                                       bool hedges_first_record = false) = 0;
 
-  // Backpressure for AppendRecord(): waits while max_unconfirmed_bytes are unconfirmed. Fails with
-  // kOverloaded at `deadline`, or with kFenced. It also waits while the store has answered nothing
+  // Backpressure for AppendRecord(): waits while `appender`, which is null or one of this writer,
+  // has as many unconfirmed bytes as are left of max_unconfirmed_bytes. Fails with kOverloaded at
+  // `deadline`, or with kFenced. It also waits while the store has answered or confirmed nothing
   // for several seconds, and then fails with kUnavailable.
-  virtual Status WaitForCapacity(TimePoint deadline) = 0;
+  virtual Status WaitForCapacity(TimePoint deadline, const LogAppender* appender = nullptr) = 0;
 
   // Whether the lease holds now, and had not ended by `send_time` (F7). Lock-free. The writer
   // renews it in the background.

@@ -145,7 +145,9 @@ struct LogHarness {
 };
 
 inline void RunLogTest(const std::function<void(LogHarness&)>& test,
-                       const StreamOptions& options = {.window = 4}) {
+                       StreamOptions options = {.window = 4}) {
+  // Small windows test the readers at the edge of A1.
+  options.reserves_probe_slot = options.window == StreamOptions().window;
   spdlog::set_level(spdlog::level::err);
   RunSimulation(1, [&](Simulation&) {
     LogHarness harness(options);

@@ -348,7 +348,7 @@ TEST(CommitPipelineTest, ConfirmsTheLongestStoredPrefixOfEachDatabaseInAnyOrder)
       if (in_flight.empty() || choice % 3 != 0) {
         const RecordRef record = MakeRecord({1, database}, ++appended_lsns[database]);
         RC_ASSERT(pipeline.QueueRecord(appenders[database], record).has_value());
-        in_flight.push_back(pipeline.StartSlot());
+        in_flight.push_back(pipeline.StartSlot(TimePoint()));
         continue;
       }
       const auto batch = in_flight.begin() + choice / 3 % in_flight.size();
@@ -356,7 +356,7 @@ TEST(CommitPipelineTest, ConfirmsTheLongestStoredPrefixOfEachDatabaseInAnyOrder)
         const LogRecord& record = *part->runs.at(0).at(0);
         stored_lsns[record.database_id.low].insert(record.commit.lsn);
       }
-      for (const auto& [appender, lsn] : pipeline.ConfirmSlot(batch->header.slot)) {
+      for (const auto& [appender, lsn] : pipeline.ConfirmSlot(batch->header.slot, TimePoint())) {
         confirmed_lsns[appender == appenders[1]] = lsn;
       }
       in_flight.erase(batch);

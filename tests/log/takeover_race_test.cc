@@ -92,8 +92,10 @@ class TakeoverRace {
   }
 
   void RunWriter() {
-    const StreamOptions options{
-        .window = 1U << (GenerateRandom() % 7), .trim_interval = 100ms, .delete_delay = 10ms};
+    const StreamOptions options{.window = 1U << (GenerateRandom() % 7),
+                                .reserves_probe_slot = false,
+                                .trim_interval = 100ms,
+                                .delete_delay = 10ms};
     ASSERT_OK_AND_ASSIGN(writer_, CreateStream(ConnectToStore(), options, MakeDeadline()));
     while (databases_.size() < kDatabaseCount) LogHarness::AddDatabase(*writer_, databases_);
     while (true) {

@@ -18,10 +18,15 @@ class LinkLimitedStore final : public ForwardingStore {
 
   Result<StoredObject> GetObject(const std::string& key, std::optional<ByteRange> range,
                                  const StoreContext& context) override {
+    if (options_.is_uplink) {
+      if (TransferMessage(0, context)) return ForwardingStore::GetObject(key, range, context);
+      ++timeout_count_;
+      return MakeStoreError(ErrorCode::kTimeout, StoreOperation::kGet, key, "timed out");
+    }
     StoreContext backend_context = context;
     if (options_.reports_body_start) backend_context.progress = nullptr;
     Result<StoredObject> object = ForwardingStore::GetObject(key, range, backend_context);
-    if (TransferResponse(object ? object->bytes.size() : 0, context)) return object;
+    if (TransferMessage(object ? object->bytes.size() : 0, context)) return object;
     ++timeout_count_;
     return MakeStoreError(ErrorCode::kTimeout, StoreOperation::kGet, key, "timed out");
   }
@@ -29,14 +34,16 @@ class LinkLimitedStore final : public ForwardingStore {
   Result<std::string> PutObject(const std::string& key, SharedBytes bytes,
                                 const PutCondition& condition,
                                 const StoreContext& context) override {
-    Result<std::string> etag = ForwardingStore::PutObject(key, bytes, condition, context);
-    if (TransferResponse(0, context)) return etag;
+    if (!options_.is_uplink || TransferMessage(bytes->size(), context)) {
+      Result<std::string> etag = ForwardingStore::PutObject(key, bytes, condition, context);
+      if (options_.is_uplink || TransferMessage(0, context)) return etag;
+    }
     return MakeStoreError(ErrorCode::kOutcomeUnknown, StoreOperation::kPut, key, "timed out");
   }
 
  private:
   // Returns false if the deadline passes first.
-  bool TransferResponse(size_t body_bytes, const StoreContext& context) {
+  bool TransferMessage(size_t body_bytes, const StoreContext& context) {
     const TimePoint deadline = context.deadline;
     for (size_t remaining = kHeaderBytes + body_bytes; remaining > 0 && GetTime() < deadline;) {
       const size_t size = options_.is_fair ? std::min(remaining, kPacketBytes) : remaining;

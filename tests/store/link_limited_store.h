@@ -13,6 +13,8 @@ struct LinkOptions {
   bool is_fair = false;
   // Whether RequestProgress::accept_body is called after the wait for the link, and not before it.
   bool reports_body_start = false;
+  // Whether the link carries the requests instead of the responses.
+  bool is_uplink = false;
 };
 
 // Sends the responses to GETs and PUTs through a link of limited bandwidth. A FIFO link also

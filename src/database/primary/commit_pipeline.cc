@@ -117,9 +117,13 @@ Status CommitPipeline::WaitForClaimLocked(std::unique_lock<std::mutex>& lock,
 
 Status CommitPipeline::AppendPageCommit(PageCommit commit, const CommitClock& clock,
                                         TimePoint deadline) {
-  RETURN_IF_ERROR(stream_.WaitForCapacity(deadline));
-  RecordRef record = commit.record;
   std::unique_lock lock(mutex_);
+  // Once it is set, it lives as long as this object.
+  const LogAppender* const appender = appender_.get();
+  lock.unlock();
+  RETURN_IF_ERROR(stream_.WaitForCapacity(deadline, appender));
+  RecordRef record = commit.record;
+  lock.lock();
   const bool has_capacity = writer_unblocked_.WaitUntil(lock, deadline, [&] {
     is_writer_stalled_ = !FitsInTail(commit);
     return is_rejecting_ ||

@@ -15,6 +15,8 @@ void VarySetting(T& setting, std::initializer_list<std::type_identity_t<T>> valu
 
 void VaryStream(StreamOptions& stream) {
   stream.window = DrawValue<uint32_t>({1, 2, 2, 3, 4, 4, stream.window});
+  // The even small windows test the readers at the edge of A1.
+  stream.reserves_probe_slot = stream.window == 3 || stream.window == StreamOptions().window;
   VarySetting(stream.lease_duration, {700ms, 3s});
   VarySetting(stream.batch_interval, {0ms, 1ms, 100ms});
   VarySetting(stream.target_segment_bytes, {1, 2 * kKiB});

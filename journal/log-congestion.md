@@ -1,0 +1,78 @@
+# The log on a congested uplink
+
+## Problem
+
+Six nodes that used 21% of a shared uplink never recovered from a store pause of 1 s (`limits-501`). Each slot [repeated](group-commit.md#repeating-unconfirmed-records-a6) all unconfirmed records,
+so the bytes of a commit grew with the PUT latency, which those bytes then raised. And 40 commits of 2 MB were uploaded at once, filled the window of 64 slots, and stopped the lease probes (`limits-502`).
+
+## Method
+
+`log_test --gtest_filter='*LogRecovery*:*BulkCommit*:LogCongestion*'` runs the real writer and store scheduler in virtual time, on the profile `standard` behind a shared link, which is fair between requests or FIFO.
+Records have 1,200 incompressible bytes. Each cell is one seed. A column without a change has that one constant disabled, and "Before" is the writer of 0.4.0. The model has no connections and no CPU time.
+
+## Changes
+
+| Change | Rule |
+|---|---|
+| Age | A record is repeated for 4.5 batch intervals (63 ms). |
+| Congestion | If no slot has overtaken an unconfirmed one for 200 ms, nothing is repeated for 2 s. |
+| Pacing | Once half of the window is in use, slots are apart by an eighth of the oldest one's age. |
+| Bulk window | A database's records beyond one segment wait in a round-robin queue behind the others. As many bytes of them are in flight as were confirmed in the last 500 ms, and at least 4 MiB. |
+| Probe slot | The last slot of the window is never attempted, so F1 can always probe it. A1 and F1 are unchanged: the writer only uses less than A1 allows. |
+| Share | A database waits when it holds as many unconfirmed bytes as are free. |
+
+Uploaded bytes per byte of a record, at 200 commits/s:
+
+| Added store latency, ms | Before | Without age | Without congestion | All |
+|---|---|---|---|---|
+| 0 | 4.4 | 4.3 | 4.3 | 4.3 |
+| 50 | 8.4 | 8.1 | 6.4 | 6.4 |
+| 150 | 17.3 | 2.2 | 7.3 | 2.2 |
+| 800 | 71.3 | 2.5 | 5.4 | 2.2 |
+
+Commit p99 in ms, 10 to 15 s after the trigger's end. It is about 90 to 135 before the trigger.
+
+| Nodes × commits/s | Link in use | Trigger | Before | Without age | Without congestion | Without pacing | All |
+|---|---|---|---|---|---|---|---|
+| 6 × 70 | 20%, fair | Pause of 1 s | 13,450 | 93 | 90 | 92 | 91 |
+| 6 × 70 | 50%, FIFO | Pause of 1 s | No commit | 99 | 92 | 93 | 88 |
+| 6 × 70 | 50%, fair | Pause of 10 s | 23,803 | 92 | 90 | 8,856 | 94 |
+| 6 × 70 | 50%, FIFO | 5 times the load for 3 s | No commit | 13,289 | 16,303 | 89 | 93 |
+| 6 × 70 | 75%, fair | Pause of 1 s | Collapsed without it | 529 | 783 | 687 | 220 (440 before it) |
+| 40 × 10 | 50%, fair | Pause of 3 s | No commit | 133 | 542 | 139 | 143 |
+| 2 × 800 | 50%, FIFO | Pause of 3 s | 3,639 | 94 | 88 | 90 | 88 |
+| 2 × 800 | 50%, fair | 5 times the load for 3 s | 4,301 | 90 | 84 | 92 | 85 |
+
+Each of the three is needed for some row. The age alone leaves a second stable state, because a congested stream still uploads 1.7 times as much as a healthy one.
+
+Large commits on a fair link of 12.5 MB/s for 10 s. Cells are the p50 / p99 in ms of another database's commits; the MB/s of the large ones.
+
+| Databases × commits × size | Before | Without a lease before, s | Without bulk window | Without pacing | All |
+|---|---|---|---|---|---|
+| 1 × 40 × 2 MB | Nearly none commits; 0 | 8.6 | 159 / 254; 0 | 49 / 167; 7.8 | 59 / 160; 8.6 |
+| 30 × 1 × 2 MB | 109 / 258 for the few that commit; 6.0 | 8.4 | 188 / 420; 4.0 | 48 / 237; 8.2 | 57 / 154; 8.8 |
+| 1 × 400 × 100 kB | 7,096 / 7,661; 4.0 | 7.8 | 114 / 188; 2.4 | 74 / 563; 8.9 | 88 / 310; 9.9 |
+| 1 × 2 × 20 MB | 917 / 2,924; 8.0 | 4.1 | 135 / 438; 8.0 | 69 / 1,258; 8.0 | 87 / 244; 8.0 |
+
+With the probe slot, the lease never lapsed. Without the bulk window, the uploads share the link until they time out, and are sent again.
+
+## Cost
+
+| `log_benchmark`, `standard`, p50 / p99 ms | Before | After |
+|---|---|---|
+| 500 databases | 45.5 / 83.9 | 45.6 / 83.4 |
+| One database at 10,000/s | 53.8 / 107.9 | 54.5 / 107.1 |
+| The same with an interval of 4 ms | 37.5 / 63.8 | 38.5 / 87.7 |
+
+- Commits of 2 MB on a link of 200 MB/s reach 131 MB/s in their first 2 s, against 147, because the bulk window starts at 4 MiB.
+- On a store whose PUTs take over 500 ms, a node uploads 4 MiB of bulk records per PUT latency. Smaller tenants are not limited.
+- On a store whose PUTs always take over 200 ms, nothing is repeated, and ordinary hedges take that role.
+- In an outage of writes alone, a node now keeps its lease. So it refuses new commits when half of its window has had no confirmation for 6 s, where it relied on the lease's lapse.
+
+## Rejected and wrong guesses
+
+- **At most four copies, counted in slots.** By reasoning: a quiet node's four slots can span seconds, so a fleet of quiet nodes would still upload four times as much in a queue as outside one.
+- **Stop repeating above a baseline latency.** It needs an estimate that a lasting queue corrupts. That no later slot has overtaken a slow one needs none.
+- **Probe an attempted slot when the window is full.** Unsafe: that slot can have landed, been taken over and been deleted, so its 404 proves nothing.
+- **A separate slot only for records that fill a segment.** Commits of 100 kB then shared slots with the small ones, whose p99 was 1,266 ms. Bulk records now get their own slot whenever they can fill one.
+- Reserving the probe slot in every test removed the readers' coverage of a full window, which 0.4.0 still writes. `reserves_probe_slot` is off in the tests with small windows.
