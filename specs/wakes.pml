@@ -243,6 +243,12 @@ proctype RunNode(byte node) {
        phase = ACTIVE; is_fresh_by_f2[node] = NO_C9_LEASE && read_phase == ARRIVED
      }
   :: d_step { phase == RETAINED -> ClosePrimary() }
+  /* The claim answers a request to flush, and a fork or export then copies the snapshot. */
+  :: d_step {
+       phase == RETAINED && !is_lost && (manifest.owner == UNOWNED || NO_C9_ANSWER);
+       assert(IS_SUBSET(shown, manifest.snapshot)); /* copy-freshness */
+       ClosePrimary()
+     }
   :: d_step {
        phase == RETAINED && IS_OWNER;
        has_current_etag[node] = true; SendSwap(LATE(node), UNOWNED, 0);

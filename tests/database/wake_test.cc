@@ -487,6 +487,79 @@ TEST(RetainedClaim, OfAPausedNodeGivesNoStaleRead) {
   });
 }
 
+// Another node takes "db" over and adds an item. The owner resumes, and for 20 s finds no seal.
+std::string CreateOutdatedClaim(TestCluster& cluster) {
+  const std::string owner = CreateRetainedDatabase(cluster);
+  const StreamId stream_id = ReadStoredManifest(cluster).manifest.owner->stream_id;
+  cluster.GetProcess(owner).SetPaused(true);
+  SleepFor(8s);
+  EXPECT_OK(cluster.ExecuteSql(cluster.GetOtherNodeId(owner), {kInsertItem}));
+  cluster.GetBucket("us").SetInterceptor([stream_id, end_time = GetTime() + 20s](
+                                             const InterceptedRequest& request, auto&) {
+    if (request.priority == StorePriority::kCommit && request.key.contains(stream_id.ToString()))
+      SleepUntil(end_time);
+  });
+  cluster.GetProcess(owner).SetPaused(false);
+  return owner;
+}
+
+TEST(RetainedClaim, ThatWasTakenOverDoesNotAnswerAFlush) {
+  RunWithCluster({.nodes_per_region = 2}, [](TestCluster& cluster) {
+    const std::string owner = CreateOutdatedClaim(cluster);
+    cluster.KillNode(cluster.GetOtherNodeId(owner));
+    SleepFor(14s);
+    ASSERT_OK(cluster.CallAdministration(owner, &Administration::ForkDatabase, "fork",
+                                         ForkSource{"db"}, DatabaseSettings{}));
+    ASSERT_OK_AND_ASSIGN(const QueryResult result,
+                         TestCluster::Client(cluster, owner, "fork").ExecuteSql({kCountItems}));
+    EXPECT_EQ(result.GetInteger(), 2);
+  });
+}
+
+TEST(RetainedClaim, ThatWasTakenOverIsReplacedAtTheNextSleep) {
+  TestClusterOptions options{.nodes_per_region = 2, .has_disk_cache = true};
+  options.database.idle_timeout = 2s;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    const std::string owner = CreateOutdatedClaim(cluster);
+    const std::string other = cluster.GetOtherNodeId(owner);
+    ASSERT_OK(
+        cluster.CallAdministration(other, &Administration::SleepDatabase, "db", CacheDrop::kNone));
+    SleepFor(3s);
+    // Its notice gives the owner the current manifest.
+    DatabaseSettings settings;
+    settings.cache_policy = DatabaseCachePolicy::kAlways;
+    ASSERT_OK(cluster.CallAdministration(other, &Administration::UpdateDatabase, "db", settings));
+    SleepFor(3s);
+    EXPECT_EQ(CountItems(cluster, owner), 2);
+    SleepFor(30s);
+    EXPECT_EQ(CountItems(cluster, owner), 2);
+  });
+}
+
+TEST(RetainedClaim, KeepsItsUsageWhileItsReleaseFails) {
+  for (const bool wakes_database : {false, true}) {
+    RunWithCluster(MakeOptions(), [&](TestCluster& cluster) {
+      CreateRetainedDatabase(cluster);
+      for (int index = 0; index < 20; ++index) CountItems(cluster);
+      SleepFor(35s);
+      cluster.GetBucket("us").SetInterceptor([](const auto& request, RequestBehavior& behavior) {
+        if (IsPut(request, "manifests/")) behavior.fault = StoreFault::kInternalError;
+      });
+      EXPECT_TRUE(cluster.InspectDatabase("us-0").owner_node_id);
+      SleepFor(wakes_database ? 0s : 100s);
+      cluster.GetBucket("us").SetInterceptor(nullptr);
+      if (wakes_database) {
+        CountItems(cluster);
+        ASSERT_OK(SleepDatabase(cluster));
+      }
+      SleepFor(70s);
+      const Manifest released = ReadStoredManifest(cluster).manifest;
+      EXPECT_FALSE(released.owner);
+      EXPECT_EQ(released.usage.request_count, wakes_database ? 23 : 22);
+    });
+  }
+}
+
 TEST(RetainedClaim, KeepsTheCommitsOfEachAwakePeriodThroughACrash) {
   RunWithCluster({}, [](TestCluster& cluster) {
     const std::string owner = CreateRetainedDatabase(cluster);

@@ -76,7 +76,7 @@ void Primary::ClaimOwnership(const Result<std::optional<LayerId>>& inherited_tai
 }
 
 void Primary::ResumeOwnership(const RetainedClaims::ClaimRef& claim, WakeIntent intent) {
-  if (!retained_claims_.RemoveClaim(claim)) return AdvanceState(State::kClosed);
+  if (!retained_claims_.TryResumeClaim(claim)) return AdvanceState(State::kClosed);
   Activate(/*hedges_first_commit=*/intent != WakeIntent::kRead);
 }
 

@@ -132,7 +132,7 @@ Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name, 
   if (auto primary = primaries_.FindPrimary(name)) return PrimaryLocation{std::move(primary)};
   // The local bucket has a hint, or else the database, which may have been relocated to it.
   catalog_.InvalidateLocation(name);
-  const RetainedClaims::ClaimRef claim = FindResumableClaim(name);
+  ASSIGN_OR_RETURN(const RetainedClaims::ClaimRef claim, FindResumableClaim(name));
   ASSIGN_OR_RETURN(const auto wake, PrepareWake(name, requester, arrival_time));
   wake->intent = intent;
   if (const auto stored =
@@ -140,7 +140,8 @@ Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name, 
     return ResumeEpoch(claim, *stored, wake);
   ManifestCache& manifests = node_.storage.GetManifestCache();
   if (requester == Requester::kAdministration) manifests.DropManifest(name);
-  const bool may_be_cached = node_.options.wake_from_cached_manifest &&
+  // Only the stored manifest shows whether `claim` has ended.
+  const bool may_be_cached = node_.options.wake_from_cached_manifest && !claim &&
                              requester != Requester::kAdministration &&
                              (node_.storage.GetDiskCache() || manifests.FindManifest(name));
   auto outcome = may_be_cached ? WakeFromCachedManifest(name, requester, wake, resolution)
@@ -316,15 +317,16 @@ Status PrimaryResolver::AdmitWake(const std::string& name,
                                            [&] { return primaries_.GetPrimaryCount(); });
 }
 
-RetainedClaims::ClaimRef PrimaryResolver::FindResumableClaim(const std::string& name) {
+Result<RetainedClaims::ClaimRef> PrimaryResolver::FindResumableClaim(const std::string& name) {
   RetainedClaims& claims = primaries_.GetRetainedClaims();
   RetainedClaims::ClaimRef claim = claims.FindClaim(name);
-  if (!claim || (claim->stream_id == streams_.GetLiveStreamId() && !primaries_.IsDraining() &&
-                 CheckMayClaim(node_) && !wake_assignments_.MaySelectOtherNode(name)))
+  if (!claim || (claims.IsResumable(claim) && claim->stream_id == streams_.GetLiveStreamId() &&
+                 !primaries_.IsDraining() && CheckMayClaim(node_) &&
+                 !wake_assignments_.MaySelectOtherNode(name)))
     return claim;
-  // After an error, the manifest may show an abandoned claim.
-  std::ignore = claims.ReleaseClaim(name, GetTime() + node_.options.request_timeout);
-  return nullptr;
+  // A new epoch would start without the claim's usage.
+  RETURN_IF_ERROR(claims.ReleaseClaim(name, GetTime() + node_.options.request_timeout));
+  return RetainedClaims::ClaimRef();
 }
 
 Result<PrimaryLocation> PrimaryResolver::ResumeEpoch(const RetainedClaims::ClaimRef& claim,
@@ -359,10 +361,10 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
   const Manifest& manifest = stored.manifest;
   const std::optional<Owner>& owner = manifest.owner;
 
-  // C4: a manifest that names this node's live stream, without a primary here, stems from a claim
-  // whose outcome was unknown, or that was retained and forgotten. The manifest has every commit. A
-  // database's own stream has stopped with its primary, and is taken over.
-  const bool has_other_owner = owner && owner->stream_id != streams_.GetLiveStreamId();
+  // C4: a manifest that names a running stream of this node, without a primary here, stems from a
+  // claim whose outcome was unknown, or that was retained and forgotten. The manifest has every
+  // commit. A database's own stream has stopped with its primary, and is taken over.
+  const bool has_other_owner = owner && !streams_.IsRunning(owner->stream_id);
   if (has_other_owner && !BlocksMove(node_, name, manifest) &&
       !takeovers_.MayTakeOver(*owner, deadline)) {
     ASSIGN_OR_RETURN(NodeRef remote, FindOwnerNode(node_, *owner, deadline));
@@ -374,7 +376,7 @@ Result<PrimaryLocation> PrimaryResolver::LocatePrimary(const std::string& name,
   }
   // No other node takes over from a live stream, so this one replaces its own claim even if the
   // database has moved since. The new primary then releases it.
-  const bool has_own_claim = owner && streams_.IsInLiveGroup(owner->stream_id);
+  const bool has_own_claim = owner && streams_.IsInRunningGroup(owner->stream_id);
   const NodeInfo& local_node = node_.GetLocalNode();
   const bool is_foreign = manifest.primary_region != local_node.region && !has_own_claim;
   if (is_foreign || primaries_.IsDraining()) {
@@ -453,9 +455,7 @@ Status PrimaryResolver::WaitForClaim(const std::string& name, TimePoint deadline
 }
 
 Result<bool> PrimaryResolver::FenceFailedOwner(const Owner& owner, TimePoint deadline) {
-  for (const auto& stream : streams_.ListRunningStreams()) {
-    if (AreInSameStreamGroup(stream->GetId(), owner.stream_id)) return false;
-  }
+  if (streams_.IsInRunningGroup(owner.stream_id)) return false;
   if (!takeovers_.MayTakeOver(owner, deadline)) return false;
   RETURN_IF_ERROR(takeovers_.CloseOwnerStream(owner, deadline));
   return true;

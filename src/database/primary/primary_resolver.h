@@ -124,8 +124,8 @@ class PrimaryResolver {
   Status WaitForAdmission(WakePreparation& wake);
   // Waits until the node has capacity for another awake database.
   Status AdmitWake(const std::string& name, const std::shared_ptr<WakePreparation>& wake);
-  // Returns the name's retained claim. If another node should wake it, releases the claim instead.
-  RetainedClaims::ClaimRef FindResumableClaim(const std::string& name);
+  // Returns the name's retained claim. If it cannot be resumed here, releases it instead.
+  Result<RetainedClaims::ClaimRef> FindResumableClaim(const std::string& name);
   // C9. `stored` shows `claim`.
   Result<PrimaryLocation> ResumeEpoch(const RetainedClaims::ClaimRef& claim,
                                       const VersionedManifest& stored,

@@ -38,8 +38,9 @@ struct RetainedClaim {
   }
 };
 
-// Holds this node's retained claims, and releases the oldest. Whoever removes a claim may use it,
-// either to resume or to release its epoch. Thread-safe.
+// Holds this node's retained claims, and releases the oldest. A claim is either resumed once or
+// released. It has the only copy of its usage, so a release is repeated until it is decided.
+// Thread-safe.
 class RetainedClaims {
  public:
   using ClaimRef = std::shared_ptr<const RetainedClaim>;
@@ -49,16 +50,21 @@ class RetainedClaims {
 
   // Whether a database that goes to sleep now should keep its claim.
   bool AcceptsClaim(const std::string& name);
-  // Its primary must still be open, and the wake of that has removed any earlier claim.
+  // Its primary must still be open. It replaces an earlier claim of the name.
   void AddClaim(RetainedClaim claim);
-  // Null if there is none.
+  // Null if there is none. Its release may have started.
   ClaimRef FindClaim(const std::string& name);
-  // Returns false if another caller has removed `claim`.
-  bool RemoveClaim(const ClaimRef& claim);
+  // Whether `claim` is still held, and its release has not started.
+  bool IsResumable(const ClaimRef& claim);
+  // Removes `claim` if it is resumable, and returns whether it was.
+  bool TryResumeClaim(const ClaimRef& claim);
+  // Forgets `claim`, which may be null.
+  void RemoveClaim(const ClaimRef& claim);
   // Returns the manifest of `claim` from the manifest cache. May suspend.
   std::optional<VersionedManifest> FindManifest(const RetainedClaim& claim);
 
-  // Returns false if the name has no retained claim. After an error the claim is abandoned.
+  // Returns whether the name had a claim, and its manifest had no owner during the call. A claim
+  // that has been taken over says nothing about the manifest's snapshot.
   Result<bool> ReleaseClaim(const std::string& name, TimePoint deadline);
   void ReleaseAllClaims(TimePoint deadline);
   // Releases the claims that have expired, exceed the limit, or name a stream that is not live.
@@ -69,13 +75,21 @@ class RetainedClaims {
   struct Entry {
     ClaimRef claim;
     TimePoint expiry_time;
+    // Of the latest attempt to release it.
+    std::optional<TimePoint> release_time;
   };
+  using Position = std::list<Entry>::iterator;
 
   size_t GetClaimCount();
-  // Removes the oldest claim if it is due for release, or with `includes_all` in any case.
-  ClaimRef TakeOldestClaim(bool includes_all);
+  std::optional<Position> FindPosition(const ClaimRef& claim) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void EraseEntry(Position position) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  ClaimRef StartRelease(Position position) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Starts the release of the oldest claim that is due, or with `includes_all` of any. Repeats an
+  // attempt that started before `max_release_time`.
+  ClaimRef StartNextRelease(bool includes_all, TimePoint max_release_time);
   void ReleaseOldestClaims(bool includes_all, TimePoint deadline);
-  Status StoreRelease(const RetainedClaim& claim, TimePoint deadline);
+  // Returns whether the manifest had no owner.
+  Result<bool> StoreRelease(const ClaimRef& claim, TimePoint deadline);
 
   const NodeContext& node_;
   StreamManager& streams_;
@@ -83,8 +97,9 @@ class RetainedClaims {
   std::mutex mutex_;
   // Oldest first.
   std::list<Entry> entries_ ABSL_GUARDED_BY(mutex_);
-  absl::flat_hash_map<std::string_view, std::list<Entry>::iterator> positions_
-      ABSL_GUARDED_BY(mutex_);
+  // Those with a `release_time`, ordered by it.
+  std::list<Entry> releasing_entries_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<std::string_view, Position> positions_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace wakedb

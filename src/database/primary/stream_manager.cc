@@ -80,9 +80,15 @@ SlotNumber StreamManager::GetNextSlot() {
   return stream_->GetNextUnattemptedSlot();
 }
 
-bool StreamManager::IsInLiveGroup(StreamId stream_id) {
-  const std::optional<StreamId> live_id = GetLiveStreamId();
-  return live_id && AreInSameStreamGroup(*live_id, stream_id);
+bool StreamManager::IsRunning(StreamId stream_id) {
+  return std::ranges::any_of(ListRunningStreams(),
+                             [&](const auto& stream) { return stream->GetId() == stream_id; });
+}
+
+bool StreamManager::IsInRunningGroup(StreamId stream_id) {
+  return std::ranges::any_of(ListRunningStreams(), [&](const auto& stream) {
+    return AreInSameStreamGroup(stream->GetId(), stream_id);
+  });
 }
 
 std::vector<std::shared_ptr<StreamWriter>> StreamManager::ListRunningStreams() {

@@ -26,9 +26,10 @@ class StreamManager {
   // Returns the id of the live stream, or no id while it is being replaced. Never suspends.
   std::optional<StreamId> GetLiveStreamId();
   SlotNumber GetNextSlot();
-  bool IsInLiveGroup(StreamId stream_id);
   // The live stream and, during a rotation, the previous one, unless they have stopped.
   std::vector<std::shared_ptr<StreamWriter>> ListRunningStreams();
+  bool IsRunning(StreamId stream_id);
+  bool IsInRunningGroup(StreamId stream_id);
 
   // Opens a new live stream, calls `release_primaries` while the previous one still runs, and then
   // closes that. Its remaining databases are taken over like after a crash.

@@ -144,8 +144,11 @@ Status RelocationService::RelocateDatabase(const std::string& name) {
   const NodeInfo& local_node = node_.GetLocalNode();
   const std::optional<Owner>& owner = manifest.owner;
   // During a takeover, the manifest still names the failed owner.
-  const bool has_other_owner = owner && owner->region == local_node.region &&
-                               owner->node_id != local_node.id && !primaries_.FindPrimary(name);
+  const bool has_other_owner =
+      owner && owner->region == local_node.region && owner->node_id != local_node.id &&
+      !primaries_.FindPrimary(name) &&
+      !node_.membership.IsStreamAbandoned(owner->region, owner->node_id, owner->stream_id,
+                                          MakeRequestContext().deadline);
   if (manifest.primary_region != local_node.region || has_other_owner) return {};
   ASSIGN_OR_RETURN(const Relocation relocation,
                    catalog_.BeginRelocation(name, manifest, MakeRequestContext()));
@@ -180,6 +183,11 @@ Result<bool> RelocationService::RunRelocation(const std::string& name, const Man
   }
   RETURN_IF_ERROR(copier.CopyWakePacks(name));
 
+  // Only a wake ends a claim that has no primary (C4), or that of a failed owner.
+  if (stored->manifest.owner) {
+    RETURN_IF_ERROR(resolver_.ResolvePrimary(name, PrimaryResolver::Requester::kAdministration,
+                                             MakeRequestContext().deadline));
+  }
   const bool is_forced = GetFailureCount(name) >= kForcedReleaseFailureCount;
   ASSIGN_OR_RETURN(std::shared_ptr<Primary> primary, StartLocalRelease(name, is_forced));
   // Without the suspension, a busy database would be claimed again before every freeze.

@@ -528,9 +528,9 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
 Status OwnerControl::ControlPrimary(const Request& request, const std::stop_token& stop_token) {
   const TimePoint deadline = GetTime() + node_.options.request_timeout;
   // C9. The caller continues with the manifest, which then has no owner.
-  ASSIGN_OR_RETURN(const bool was_retained,
+  ASSIGN_OR_RETURN(const bool is_released,
                    primaries_.GetRetainedClaims().ReleaseClaim(request.database_name, deadline));
-  if (was_retained && request.operation != ControlOperation::kReplaceInheritedLayers) return {};
+  if (is_released && request.operation != ControlOperation::kReplaceInheritedLayers) return {};
   ASSIGN_OR_RETURN(const PrimaryLocation location,
                    resolver_.ResolvePrimary(request.database_name,
                                             PrimaryResolver::Requester::kAdministration, deadline));
