@@ -12,6 +12,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Page deltas in log records](page-deltas.md)
 - [Page misses without the write lock](optimistic-writes.md)
 - [Interactive transactions](interactive-transactions.md)
+- [Matching the inputs of a repeated transaction](recorded-inputs.md)
 - [Ownership: execute first, prove afterwards](ownership.md)
 - [When a database sleeps](sleep-policy.md)
 - [The cost of a sleep](sleep-cost.md)

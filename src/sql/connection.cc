@@ -148,6 +148,7 @@ class SqliteConnection final : public Connection {
     const InputSource::Scope scope = inputs ? inputs->StartProgram() : InputSource::Scope();
     const RowidScope input_scope = scope.chooses_all_rowids ? kAllTables : kAutoincrementTables;
     state_->guest.rowid_scope = inputs ? input_scope : kNoTables;
+    state_->guest.statement_position = 0;
     // Another connection may continue from the same seed, so the next program needs a new one.
     if (std::exchange(state_->has_shared_seed, scope.seeds_random) || scope.seeds_random)
       state_->host.GetInstance().CallGuest(kGuestSeedRandom);

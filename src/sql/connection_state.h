@@ -39,7 +39,7 @@ struct SqlConnectionState {
   bool has_assigned_auto_vacuum = false;
   // Whether SQLite has kept part of a finished transaction, and so must not get another snapshot.
   bool has_retained_file = false;
-  // Whether the previous program had InputSource::Scope::seeds_random.
+  // Whether the latest program has InputSource::Scope::seeds_random.
   bool has_shared_seed = false;
   // When an oversized instance is replaced.
   TimePoint expiry_time = kNoDeadline;

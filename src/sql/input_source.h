@@ -1,8 +1,14 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 namespace wakedb {
+
+// Identifies a statement within its program. It ascends from one to the next, and is never 0.
+constexpr uint64_t MakeStatementPosition(size_t step_index, size_t sql_offset) {
+  return (uint64_t{step_index} + 1) << 32 | sql_offset;
+}
 
 struct RowidRequest {
   // Identifies a table of the main database.
@@ -15,11 +21,12 @@ struct RowidRequest {
 };
 
 // Supplies what a program's results depend on besides its snapshot and its session's state. The
-// guest is not trusted, so it may make any calls. No call suspends.
+// guest is not trusted, so it may make any calls. Only ChooseRowid() may suspend.
 class InputSource {
  public:
   struct Scope {
-    // Otherwise SQLite's generator continues from an earlier program.
+    // Each statement then gets its own random values from the seed. Otherwise the generator
+    // continues from an earlier program.
     bool seeds_random = false;
     // Otherwise ChooseRowid() is called only for tables with AUTOINCREMENT.
     bool chooses_all_rowids = false;
@@ -27,9 +34,12 @@ class InputSource {
 
   // Precedes each execution of the program.
   virtual Scope StartProgram() = 0;
+  virtual void StartStatement(uint64_t position) = 0;
   virtual int64_t GetUnixMilliseconds() = 0;
   virtual uint64_t GenerateSeedWord() = 0;
   virtual int64_t ChooseRowid(const RowidRequest& request) = 0;
+  // For each other new row of a table with AUTOINCREMENT.
+  virtual void RecordExplicitRowid(uint32_t root_page, int64_t rowid) = 0;
 
  protected:
   ~InputSource() = default;

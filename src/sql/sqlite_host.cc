@@ -39,6 +39,9 @@ uint64_t SqliteHost::DispatchRequest(const HostRequest& request) {
       if (inputs == nullptr) return request.fourth;
       return inputs->ChooseRowid({request.first, static_cast<int64_t>(request.fourth),
                                   request.second != 0, request.third != 0});
+    case kHostRecordExplicitRowid:
+      if (inputs) inputs->RecordExplicitRowid(request.first, static_cast<int64_t>(request.fourth));
+      return 0;
     case kHostAuthorize:
       return AuthorizeAction(request);
     case kHostCheckProgress:

@@ -2,6 +2,7 @@
 
 #include "runtime/runtime.h"
 #include "sql/argument_order_guard.h"
+#include "sql/input_source.h"
 #include "sql/migration/migration_history.h"
 #include "sql/rebuild_guard.h"
 #include "sql/stale_indexes.h"
@@ -89,6 +90,11 @@ SqlStatus StatementRunner::RunNextStatement(StatementKind kind, StepSummary& sum
                         "the BEGIN or SAVEPOINT of this statement's transaction failed");
   }
   has_started_statement_ = false;
+  if (context_.inputs != nullptr) {
+    const uint64_t position = MakeStatementPosition(step_index_, sql_offset_);
+    context_.inputs->StartStatement(position);
+    if (connection_.has_shared_seed) connection_.guest.statement_position = position;
+  }
   SqlStatus status = transaction.InterceptsStatements() && !sql.empty()
                          ? RunAfterAbort(kind, summary)
                          : RunWithUpgrade(kind, summary);

@@ -72,6 +72,34 @@ TEST(RowidAllocator, LowerRowidNeedsItsReservationWithAutoincrement) {
   });
 }
 
+TEST(RowidAllocator, NoExplicitRowidIsAdoptedAfterItsEntryWasMerged) {
+  RunSimulation(1, [](Simulation&) {
+    RowidAllocator allocator(/*initial_lsn=*/0);
+    ModelTransaction holder(allocator, /*lsn=*/0, /*initial_sequence=*/4, /*reserves=*/true);
+    const RowidChoice choice = holder.rowids.AllocateRowid(holder.MakeRequest());
+    for (Lsn lsn = 0; lsn < 1000; ++lsn) {
+      ModelTransaction writer(allocator, lsn, /*initial_sequence=*/9, /*reserves=*/false);
+      if (lsn == 0) {
+        EXPECT_EQ(writer.rowids.AdoptRowid(writer.MakeRequest(), choice), choice.rowid);
+      }
+      writer.rowids.RecordExplicitRowid(kRootPage, lsn == 0 ? choice.rowid : 1);
+      ASSERT_NE(writer.rowids.AdoptRowid(writer.MakeRequest(), choice), choice.rowid);
+      writer.rowids.PrepareCommit();
+    }
+  });
+}
+
+TEST(RowidAllocator, ReservationOutlastsItsForgottenRun) {
+  RunSimulation(1, [](Simulation&) {
+    RowidAllocator allocator(/*initial_lsn=*/0);
+    ModelTransaction holder(allocator, /*lsn=*/0, /*initial_sequence=*/0, /*reserves=*/true);
+    for (; holder.sequence < 1000; holder.sequence += 10)
+      holder.rowids.AllocateRowid(holder.MakeRequest());
+    ModelTransaction writer(allocator, /*lsn=*/0, /*initial_sequence=*/0, /*reserves=*/false);
+    EXPECT_EQ(writer.rowids.AllocateRowid(writer.MakeRequest()).rowid, 2);
+  });
+}
+
 TEST(RowidAllocator, BlockBindsOtherWritersUntilItExpires) {
   RunSimulation(1, [](Simulation&) {
     RowidAllocator allocator(/*initial_lsn=*/7);

@@ -31,7 +31,9 @@ TEST(TransactionEnd, FailedEndKeepsTheReadsOfAConcurrentTransaction) {
       const auto test = [&](TestCluster& cluster) {
         Client client(cluster, "us-0", "db");
         ASSERT_OK(client.ExecuteSql({"BEGIN CONCURRENT", kReadFirst}));
-        if (has_conflict) ASSERT_OK(cluster.ExecuteSql("us-0", {"UPDATE items SET value = 100"}));
+        if (has_conflict) {
+          ASSERT_OK(cluster.ExecuteSql("us-0", {"UPDATE items SET value = 100"}));
+        }
         ASSERT_OK_AND_ASSIGN(const QueryResult result,
                              client.SendRequest({{{end, {.sql = "UPDATE items SET value = 1"}}}}));
         EXPECT_EQ(result.steps.size(), end.condition.empty() ? 2 : 1);

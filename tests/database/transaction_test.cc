@@ -209,17 +209,17 @@ TEST(ConcurrentTransaction, WithoutAWriteItKeepsItsSnapshotUnlessAReadNeedsANewe
 
 TEST(ConcurrentTransaction, TakesTheLockForWhatItCannotRecord) {
   const std::string large_sql = fmt::format("SELECT '{}'", std::string(kMiB, 'x'));
-  // The trigger makes the rowids of two tables alternate.
+  // The trigger leaves a gap before each of its rowids.
   const std::string many_rowids_sql =
-      "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 20000) "
+      "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 40000) "
       "INSERT INTO parents SELECT i FROM n";
   for (const std::string& sql : {large_sql, many_rowids_sql, std::string("DROP TABLE parents")}) {
     for (const bool is_first : {false, true}) {
       RunWithItems([&](TestCluster& cluster) {
-        ASSERT_OK(cluster.ExecuteSql("us-0",
-                                     {"CREATE TABLE parents(value)", "CREATE TABLE children(value)",
-                                      "CREATE TRIGGER copy AFTER INSERT ON parents BEGIN "
-                                      "INSERT INTO children VALUES (new.value); END"}));
+        ASSERT_OK(cluster.ExecuteSql(
+            "us-0", {"CREATE TABLE parents(value)", "CREATE TABLE children(value)",
+                     "CREATE TRIGGER copy AFTER INSERT ON parents BEGIN "
+                     "INSERT INTO children(rowid) VALUES (3 * new.value), (NULL); END"}));
         Client client(cluster, "us-0", "db");
         if (is_first) {
           ASSERT_OK(client.ExecuteSql({"BEGIN CONCURRENT", kInsertItem, sql}));

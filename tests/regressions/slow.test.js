@@ -3,7 +3,6 @@ import { registerScripts } from "./support/runner.js";
 // Whether these open bugs show depends on timing or on the machine.
 const intermittentBugIds = [
   "backup-508",
-  "cache-501",
   "cache-503",
   "cache-505",
   "cache-506",
@@ -43,10 +42,7 @@ const intermittentBugIds = [
   "record-503",
   "spec-501",
   "sql-122",
-  "txn-505",
-  "txn-506",
   "txn-511",
-  "txn-515",
   "user-505",
 ];
 

@@ -8,16 +8,21 @@ namespace {
 // Answers with fixed values.
 struct FixedInputs final : InputSource {
   Scope StartProgram() override { return scope; }
+  void StartStatement(uint64_t /*position*/) override {}
   int64_t GetUnixMilliseconds() override { return 1'000'000; }
   uint64_t GenerateSeedWord() override { return 7; }
   int64_t ChooseRowid(const RowidRequest& request) override {
     requests.push_back(request);
     return request.is_retry ? request.default_rowid : rowid;
   }
+  void RecordExplicitRowid(uint32_t /*root_page*/, int64_t explicit_rowid) override {
+    explicit_rowids.push_back(explicit_rowid);
+  }
 
   Scope scope{.seeds_random = true, .chooses_all_rowids = true};
   int64_t rowid = 0;
   std::vector<RowidRequest> requests;
+  std::vector<int64_t> explicit_rowids;
 };
 
 SQL_TEST(InputSource, RepeatsTimesAndRandomValuesButLeavesNoSharedSeed) {
@@ -59,6 +64,41 @@ SQL_TEST(InputSource, ChoosesAnyUnusedRowid) {
     inputs.scope.chooses_all_rowids = false;
     EXPECT_EQ(insert_row(20), Value(int64_t{suffix.empty() ? 12 : 20}));
   }
+}
+
+SQL_TEST(InputSource, ReportsEachExplicitRowidOfAnAutoincrementTable) {
+  TestDatabase database;
+  TestSession session(database);
+  FixedInputs inputs;
+  session.inputs = &inputs;
+  session.RunScript(
+      "CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, value NOT NULL); "
+      "CREATE TABLE plain(id INTEGER PRIMARY KEY, value NOT NULL); "
+      "INSERT INTO plain VALUES (3, 0); INSERT INTO t SELECT * FROM plain");
+  inputs.rowid = 7;
+  session.RunScript("INSERT INTO t VALUES (5, 0), (NULL, 0); UPDATE t SET value = 1");
+  inputs.rowid = 9;
+  session.RunScript("INSERT OR IGNORE INTO t VALUES (NULL, NULL); INSERT INTO t VALUES (9, 0)");
+  EXPECT_EQ(inputs.explicit_rowids, (std::vector<int64_t>{3, 5, 9}));
+}
+
+SQL_TEST(InputSource, RandomValuesOfStatementsAndTriggersAreDistinct) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(
+      "CREATE TABLE t(value); CREATE TABLE copies(value); "
+      "CREATE TRIGGER a AFTER INSERT ON t BEGIN INSERT INTO copies VALUES (random()); END; "
+      "CREATE TRIGGER b AFTER INSERT ON t BEGIN INSERT INTO copies VALUES (random()); END");
+  const std::string insert = "INSERT INTO t SELECT random() FROM generate_series(1, 100);";
+  FixedInputs inputs;
+  inputs.scope.chooses_all_rowids = false;
+  session.inputs = &inputs;
+  session.RunScript(insert + insert);
+  session.inputs = nullptr;
+  session.RunScript(insert + insert);
+  session.RunScript(insert);
+  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM (SELECT * FROM t UNION SELECT * FROM copies)"),
+            Value(int64_t{1500}));
 }
 
 SQL_TEST(InputSource, TemporaryAndTransientTablesKeepTheirRowids) {

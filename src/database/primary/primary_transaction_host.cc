@@ -80,11 +80,16 @@ RowidChoice PrimaryTransactionHost::AllocateRowid(const RowidRequest& request) {
                      : RowidChoice{request.default_rowid};
 }
 
-int64_t PrimaryTransactionHost::AdoptRowid(const RowidRequest& request,
-                                           const RowidChoice& recorded) {
+int64_t PrimaryTransactionHost::RepeatRowid(const RowidRequest& request,
+                                            const RowidChoice& recorded) {
   const auto transaction = binding_.write_transaction.lock();
   return transaction ? transaction->GetRowids().AdoptRowid(request, recorded)
                      : request.default_rowid;
+}
+
+void PrimaryTransactionHost::RecordExplicitRowid(uint32_t root_page, int64_t rowid) {
+  if (const auto transaction = binding_.write_transaction.lock())
+    transaction->GetRowids().RecordExplicitRowid(root_page, rowid);
 }
 
 bool PrimaryTransactionHost::RetainWriteLock() {
@@ -102,6 +107,7 @@ Status PrimaryTransactionHost::CommitWrite(WriteSet& write_set) {
   // A rebuild of stale indexes has a later deadline.
   read_context_.deadline =
       std::max(read_context_.deadline, GetTime() + node_.options.sql.write_statement_timeout);
+  binding_.write_transaction.lock()->GetRowids().PrepareCommit();
   if (Status committed =
           primary_.CommitWrite(write_set, read_context_, wait_budget_.GetRemainingTime());
       !committed) {

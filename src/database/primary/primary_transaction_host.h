@@ -46,7 +46,8 @@ class PrimaryTransactionHost final : public TransactionHost, public RowidSource 
 
   bool ChoosesAllRowids() const override { return primary_.GetRowidAllocator().TracksAllTables(); }
   RowidChoice AllocateRowid(const RowidRequest& request) override;
-  int64_t AdoptRowid(const RowidRequest& request, const RowidChoice& recorded);
+  int64_t RepeatRowid(const RowidRequest& request, const RowidChoice& recorded) override;
+  void RecordExplicitRowid(uint32_t root_page, int64_t rowid) override;
 
  private:
   const NodeContext& node_;

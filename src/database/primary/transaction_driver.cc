@@ -70,7 +70,7 @@ Status TransactionDriver::StartConcurrentTransaction() {
   binding_.concurrent = std::make_unique<ConcurrentTransaction>(
       primary_, host_.GetFormatLevel(),
       std::make_unique<RowidAllocator::Transaction>(
-          allocator, primary_.GetPipeline().GetConfirmedLsn(), /*reserves=*/true),
+          allocator, primary_.GetPages().GetVisibleSnapshot()->GetCommit().lsn, /*reserves=*/true),
       query_.envelope.session.portable);
   return {};
 }
@@ -119,6 +119,8 @@ Status TransactionDriver::ExecuteAfterUpgrade(ExecutionContext& context) {
 std::optional<ReplicaTransactions> TransactionDriver::SelectReplicaTransactions() const {
   using enum ReplicaTransactions;
   if (!has_opened_or_upgraded_) return std::nullopt;
+  // A replica of release 0.4.0 derives other random values from the same seed.
+  if (host_.GetFormatLevel() < FormatLevel::kV5) return kNone;
   // Only here can a starving transaction take the lock in time.
   if (primary_.GetStarvationDetector().HasStarvingProgram()) return kNone;
   return primary_.GetTransactionMode() == TransactionMode::kConcurrent ? kAll : kExplicit;

@@ -57,12 +57,12 @@ Status TransactionUpgrade::ReplayLog(Connection& connection, ExecutionContext& c
   std::string results;
   ExecutionContext replay_context{context.host, context.read_context, state, results};
   replay_context.locks_at_begin = true;
-  const auto adopt_rowid = std::bind_front(&PrimaryTransactionHost::AdoptRowid, &host);
   size_t count = 0;
   for (; count < log_.programs.size(); ++count) {
     ASSIGN_OR_RETURN(const bool is_equivalent,
-                     ReplayProgram(log_.programs[count], connection, replay_context, adopt_rowid));
-    if (!is_equivalent || !connection.IsInTransaction()) break;
+                     ReplayProgram(log_.programs[count], connection, replay_context, host));
+    if (!is_equivalent) break;
+    if (!connection.IsInTransaction()) break;
   }
   equivalent_count_ = count;
   if (count == log_.programs.size()) {

@@ -208,6 +208,7 @@ void ReplicaManager::RunMaintenance(bool trims_memory) {
   for (const std::shared_ptr<Replica>& replica : replicas_.ListEntries()) {
     if (replica->IsIdle()) replica->Close();
     replica->ReleaseOldSnapshots();
+    replica->GetRowidPool().RenewBlocks();
     if (trims_memory) replica->GetConnections().TrimConnections();
     if (++visited_count % 64 == 0) YieldFiber();
   }

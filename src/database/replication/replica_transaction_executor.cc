@@ -29,23 +29,10 @@ class PageWaitLimit {
 
 }  // namespace
 
-class ReplicaTransactionExecutor::Rowids final : public RowidSource {
- public:
-  explicit Rowids(RowidPool& pool) : pool_(pool) {}
-
-  void SetSnapshotLsn(Lsn lsn) { lsn_ = lsn; }
-  RowidChoice AllocateRowid(const RowidRequest& request) override {
-    return pool_.AllocateRowid(request, lsn_);
-  }
-
- private:
-  RowidPool& pool_;
-  Lsn lsn_ = 0;
-};
-
 std::optional<Result<QueryOutcome>> ReplicaTransactionExecutor::TryOpenTransaction(
     std::shared_ptr<Replica> replica, const ActiveQuery& query) {
-  if (replica->GetPolicy().is_read_only ||
+  // Below that level, the primary may be unable to repeat the log.
+  if (node_.GetFormatLevel() < FormatLevel::kV5 || replica->GetPolicy().is_read_only ||
       !IsConcurrent(ClassifyOpeningProgram(query.request.program), replica->GetTransactionMode()))
     return std::nullopt;
   replica->RecordUse(query.arrival_time);
@@ -56,7 +43,7 @@ std::optional<Result<QueryOutcome>> ReplicaTransactionExecutor::TryOpenTransacti
     return std::make_optional<Result<QueryOutcome>>(std::unexpected(std::move(admitted).error()));
   RowidPool& pool = binding.replica->GetRowidPool();
   pool.RefillBlocks();
-  auto rowids = std::make_unique<Rowids>(pool);
+  auto rowids = std::make_unique<RowidPool::Transaction>(pool.shared_from_this());
   binding.rowids = rowids.get();
   binding.transaction = std::make_unique<ConcurrentTransaction>(
       *binding.replica, node_.GetFormatLevel(), std::move(rowids), query.envelope.session.portable);

@@ -13,15 +13,13 @@ namespace wakedb {
 // primary with the transaction's log. Thread-safe.
 class ReplicaTransactionExecutor {
  public:
-  class Rowids;
-
   struct Binding {
     bool IsClosed() const { return replica->IsClosedForMemory(); }
 
     std::shared_ptr<Replica> replica;
     std::unique_ptr<ConcurrentTransaction> transaction;
     // Owned by `transaction`.
-    Rowids* rowids = nullptr;
+    RowidPool::Transaction* rowids = nullptr;
     TimePoint expiry_time;
     ResourceCharge session_charge{Resource::kSessions};
   };

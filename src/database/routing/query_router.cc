@@ -101,7 +101,7 @@ bool QueryRouter::PrefersReplicaTransaction(const QueryEnvelope& envelope,
   using enum ReplicaTransactions;
   if (envelope.is_stateless_read || envelope.session.binding || request.is_read_only) return false;
   const BeginKind kind = ClassifyOpeningProgram(request.program);
-  if (kind == BeginKind::kNone || node_.GetFormatLevel() < FormatLevel::kV4) return false;
+  if (kind == BeginKind::kNone || node_.GetFormatLevel() < FormatLevel::kV5) return false;
   const NodeRef primary = FindPrimaryHint(envelope.database_name);
   if (!primary || primary->region == node_.GetLocalNode().region) return false;
   const auto hint = transaction_hints_.FindHint(envelope.database_name).value_or(kExplicit);

@@ -5,6 +5,10 @@
 namespace wakedb {
 namespace {
 
+// A cursor that has streamed can no longer take the lock, so it may exceed the log's limit. No
+// further program is then recorded.
+constexpr size_t kMaxCursorInputBytes = 8 * kMiB;
+
 struct TransferredLog {
   TransactionLog log;
   Duration age{};
@@ -49,10 +53,15 @@ Result<ConcurrentTransaction::Outcome> ConcurrentTransaction::TryExecuteQuery(
   }
 
   LiveInputs inputs(*rowids_);
-  inputs.EnableRecording();
+  inputs.EnableRecording(result_sink ? kMaxCursorInputBytes : TransactionLog::kMaxBytes);
   ResultChecksum checksum;
   bool has_streamed = false;
-  const ByteSink sink = [&](std::string_view events) {
+  const auto can_record = [&] {
+    return !rowids_->NeedsPrimary() && recorder_.HasCapacity(program, inputs.GetRecording());
+  };
+  const ByteSink sink = [&](std::string_view events) -> Status {
+    if (!has_streamed && !can_record())
+      return MakeError(ErrorCode::kUnavailable, "the cursor must start again after an upgrade");
     has_streamed = true;
     checksum.AddEvents(events);
     return (*result_sink)(events);
@@ -60,7 +69,8 @@ Result<ConcurrentTransaction::Outcome> ConcurrentTransaction::TryExecuteQuery(
   const bool is_read_only = query.request.is_read_only;
   const Status executed = execution_->ExecuteProgram(program, call, inputs,
                                                      result_sink ? &sink : nullptr, is_read_only);
-  if (!executed && !has_streamed && execution_->NeedsWriteLock()) return kNeedsUpgrade;
+  if (!executed && !has_streamed && (execution_->NeedsWriteLock() || !can_record()))
+    return kNeedsUpgrade;
   RETURN_IF_ERROR(executed);
   const Connection& connection = *execution_->GetConnection();
   // After the failed COMMIT of an aborted transaction, the session needs a connection of its own.
@@ -68,12 +78,12 @@ Result<ConcurrentTransaction::Outcome> ConcurrentTransaction::TryExecuteQuery(
     return connection.IsBoundToSession() && !has_streamed ? kNeedsUpgrade : kEnded;
   // As in SQLite, a description does not belong to the transaction's snapshot.
   if (RunsNoStatement(program)) return kOpen;
-  if (!recorder_.HasCapacity(program, inputs.GetRecording())) {
-    if (!has_streamed) return kNeedsUpgrade;
+  if (!has_streamed && !can_record()) return kNeedsUpgrade;
+  if (inputs.GetRecording().GetSizeBytes() > kMaxCursorInputBytes) {
     return MakeError(ErrorCode::kLimitExceeded,
                      "a cursor of a concurrent transaction has exceeded the limit of {} bytes for "
-                     "its record: use BEGIN EXCLUSIVE",
-                     TransactionLog::kMaxBytes);
+                     "its times and rowids: use BEGIN EXCLUSIVE",
+                     kMaxCursorInputBytes);
   }
   checksum.AddEvents(call.results);
   recorder_.AddProgram(
@@ -106,12 +116,9 @@ Result<bool> ConcurrentTransaction::TryMoveToSnapshot(SnapshotRef snapshot,
   execution_.emplace(copy_, std::move(snapshot), format_level_);
   PortableState state = GetLog().initial_state;
   std::string results;
-  const auto choose_rowid = [&](const RowidRequest& request, const RowidChoice& recorded) {
-    return request.is_retry ? request.default_rowid : recorded.rowid;
-  };
   Result<bool> is_equivalent = execution_->ReplayPrograms(
       GetLog().programs, {call.read_context, state, results, call.stop_token, call.check_progress},
-      choose_rowid);
+      *rowids_);
   return execution_->NeedsWriteLock() ? false : is_equivalent;
 }
 
@@ -131,10 +138,13 @@ Status ConcurrentTransaction::RestoreLog(std::string_view bytes) {
     has_written_ |= outline.writes;
     if (!outline.is_regular || (outline.may_commit && has_written_) ||
         (is_first && ClassifyOpeningProgram(recorded.program) == BeginKind::kNone) ||
-        !recorder_.HasCapacity(recorded.program, recorded.inputs)) {
+        !recorder_.HasCapacity(recorded.program) ||
+        recorded.inputs.GetSizeBytes() > kMaxCursorInputBytes) {
       return MakeError(ErrorCode::kCorrupt, "program {} of a transaction log cannot be repeated",
                        GetLog().programs.size());
     }
+    for (const RowidBlock& block : recorded.inputs.rowids)
+      rowids_->RetainReservation(block.first.reservation_id);
     recorder_.AddProgram(std::move(recorded));
   }
   if (GetLog().programs.empty())

@@ -52,11 +52,11 @@ Status PrivateTransaction::ExecuteProgram(const Program& program, const Call& ca
 }
 
 Result<bool> PrivateTransaction::ReplayPrograms(std::span<const RecordedProgram> programs,
-                                                const Call& call, RowidPolicy choose_rowid) {
+                                                const Call& call, RowidSource& rowids) {
   bool is_equivalent = true;
   RETURN_IF_ERROR(RunOnConnection(call, nullptr, [&](ExecutionContext& context) -> Status {
     for (const RecordedProgram& recorded : programs) {
-      ASSIGN_OR_RETURN(is_equivalent, ReplayProgram(recorded, *connection_, context, choose_rowid));
+      ASSIGN_OR_RETURN(is_equivalent, ReplayProgram(recorded, *connection_, context, rowids));
       if (!is_equivalent) break;
     }
     return {};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "database/common/database_copy.h"
 #include "database/transaction/replay.h"
 
@@ -29,7 +31,7 @@ class PrivateTransaction {
                         const ByteSink* result_sink, bool is_read_only);
   // Returns whether all of `programs` have their recorded results.
   Result<bool> ReplayPrograms(std::span<const RecordedProgram> programs, const Call& call,
-                              RowidPolicy choose_rowid);
+                              RowidSource& rowids);
   // Rolls back, and returns the connection to the pool. The destructor closes it instead.
   void ReleaseConnection();
 

@@ -1,20 +1,14 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include "database/transaction/transaction_log.h"
 
 namespace wakedb {
 
-// Returns the rowid for `request`. `recorded` is that of the first execution, or SQLite's own if
-// that execution did not allocate one there.
-using RowidPolicy =
-    absl::FunctionRef<int64_t(const RowidRequest& request, const RowidChoice& recorded)>;
-
 // Runs the program of `recorded` with its inputs, and returns whether it has the recorded results.
 // They replace `context.results`. It uses the host and the session's state of `context`.
+// `rowids` allocates for a row that the first execution did not insert.
 Result<bool> ReplayProgram(const RecordedProgram& recorded, Connection& connection,
-                           const ExecutionContext& context, RowidPolicy choose_rowid);
+                           const ExecutionContext& context, RowidSource& rowids);
 
 // Discards the result of `sql`. `context` has the session's state.
 Status ExecuteControlStatement(std::string sql, Connection& connection,

@@ -1,15 +1,16 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
-#include <list>
+#include <map>
+#include <memory>
 #include <mutex>
 
 #include "base/identifiers.h"
 #include "base/time.h"
+#include "database/transaction/rowid_reservations.h"
 #include "database/transaction/rowid_source.h"
 
 namespace wakedb {
@@ -28,9 +29,13 @@ class RowidAllocator {
     ~Transaction() override;
 
     RowidChoice AllocateRowid(const RowidRequest& request) override;
+    void RecordExplicitRowid(uint32_t root_page, int64_t rowid) override;
+    void RetainReservation(uint64_t reservation_id) override;
     // Returns `recorded` if the commit of a concurrent transaction may still use it, and otherwise
     // allocates another rowid.
     int64_t AdoptRowid(const RowidRequest& request, const RowidChoice& recorded);
+    // Call it with the write lock, before another transaction can start on the commit.
+    void PrepareCommit();
     void RecordCommit() { has_committed_ = true; }
 
    private:
@@ -41,15 +46,23 @@ class RowidAllocator {
       // SQLite's own choice for its first row, and the rowid of its latest one.
       int64_t first_rowid;
       int64_t last_rowid = 0;
+      // Contains its reservations.
+      RowidRange reserved_range;
     };
 
     // Returns null before JoinTable().
     TableUse* FindUse(uint32_t root_page);
+    // Follows JoinTable() and the allocation of `block`. Sets its reservation if it gets one.
+    void ReserveRowids(RowidReservations& reservations, RowidBlock& block);
 
     RowidAllocator& allocator_;
     const Lsn base_lsn_;
     const uint64_t reservation_id_;
     absl::InlinedVector<TableUse, 4> tables_;
+    // With their root pages. A range can have gaps.
+    std::vector<std::pair<uint32_t, RowidRange>> explicit_rowids_;
+    // By reservation id.
+    std::map<uint64_t, std::shared_ptr<Transaction>> retained_blocks_;
     bool has_committed_ = false;
   };
 
@@ -59,6 +72,8 @@ class RowidAllocator {
   // For the transactions of a replica: reserves at most `count` rowids from `min_rowid` on, which
   // is SQLite's own choice in the state `lsn`. The block is empty if that is impossible.
   ReservedBlock ReserveBlock(uint32_t root_page, int64_t min_rowid, uint32_t count, Lsn lsn);
+  // Restarts the lifetime of a block that a transaction still uses.
+  void RenewBlock(uint64_t reservation_id);
   // Ends the reservations of old blocks. Called periodically.
   void ExpireBlocks();
 
@@ -87,6 +102,8 @@ class RowidAllocator {
     // Returns whether it has erased a rowid above `rowid`.
     bool EraseFrom(int64_t rowid);
 
+    // Each is within a run, unless that has been forgotten.
+    RowidReservations reservations;
     // Ascending, and not adjacent.
     absl::InlinedVector<Run, 1> runs;
     // The runs up to this rowid have been dropped.
@@ -99,7 +116,13 @@ class RowidAllocator {
     Lsn last_commit_lsn = 0;
   };
 
-  // Returns null if the table is not tracked. Needs `mutex_`.
+  struct Block {
+    TimePoint expiry_time;
+    std::shared_ptr<Transaction> transaction;
+  };
+
+  // These return null if the table is not tracked, and need `mutex_`.
+  Table* FindOrAddTable(uint32_t root_page);
   Table* JoinTable(Transaction& transaction, const RowidRequest& request);
   // Whether the state of `transaction` shows every rowid of the table that is in use.
   static bool IsSoleUser(const Transaction& transaction, const Table& table) {
@@ -111,11 +134,10 @@ class RowidAllocator {
   std::mutex mutex_;
   // By root page.
   absl::flat_hash_map<uint32_t, Table> tables_;
-  absl::flat_hash_set<uint64_t> reservation_ids_;
   // Acquired before `mutex_`.
   std::mutex block_mutex_;
-  // With their expiry times, ascending.
-  std::list<std::pair<TimePoint, Transaction>> blocks_;
+  // By reservation id.
+  std::map<uint64_t, Block> blocks_;
 };
 
 }  // namespace wakedb

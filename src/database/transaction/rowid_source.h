@@ -38,6 +38,15 @@ class RowidSource {
   // See InputSource::Scope.
   virtual bool ChoosesAllRowids() const { return true; }
   virtual RowidChoice AllocateRowid(const RowidRequest& request) = 0;
+  // For a row to which an earlier execution of the transaction has given `recorded`.
+  virtual int64_t RepeatRowid(const RowidRequest& /*request*/, const RowidChoice& recorded) {
+    return recorded.rowid;
+  }
+  virtual void RecordExplicitRowid(uint32_t /*root_page*/, int64_t /*rowid*/) {}
+  // Keeps a reservation that another source has made for the transaction, until that ends.
+  virtual void RetainReservation(uint64_t /*reservation_id*/) {}
+  // Whether it has returned a rowid that only the primary could have reserved.
+  virtual bool NeedsPrimary() const { return false; }
 };
 
 }  // namespace wakedb

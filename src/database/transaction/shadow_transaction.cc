@@ -6,11 +6,18 @@ namespace {
 // Repeating more takes about as long as the wait for the log.
 constexpr size_t kMaxResultBytes = 1 * kMiB;
 
-// A rowid above SQLite's own reveals nothing if all those in between were allocated too.
-int64_t ChooseIndependentRowid(const RowidRequest& request, const RowidChoice& recorded) {
-  const int64_t rowid = request.default_rowid;
-  return recorded.run_start <= rowid && rowid <= recorded.rowid ? recorded.rowid : rowid;
-}
+class IndependentRowids final : public RowidSource {
+ public:
+  RowidChoice AllocateRowid(const RowidRequest& request) override {
+    return {request.default_rowid};
+  }
+
+  // A rowid above SQLite's own reveals nothing if all those in between were allocated too.
+  int64_t RepeatRowid(const RowidRequest& request, const RowidChoice& recorded) override {
+    const int64_t rowid = request.default_rowid;
+    return recorded.run_start <= rowid && rowid <= recorded.rowid ? recorded.rowid : rowid;
+  }
+};
 
 }  // namespace
 
@@ -38,10 +45,10 @@ std::optional<Lsn> ShadowTransaction::TryReproduceResults(const PrivateTransacti
   ReadContext read_context{.is_commit_unlikely = true};
   read_context.handle_wait = [&] { read_context.deadline = TimePoint(); };
   std::string results;
+  IndependentRowids rowids;
   const Result<bool> is_equivalent = execution_->ReplayPrograms(
       std::span(log.programs).subspan(std::exchange(replayed_count_, log.programs.size())),
-      {read_context, replayed_state_, results, call.stop_token, call.check_progress},
-      ChooseIndependentRowid);
+      {read_context, replayed_state_, results, call.stop_token, call.check_progress}, rowids);
   call.read_context.cpu_time += read_context.cpu_time;
   if (is_equivalent != true || replayed_state_ != call.state) {
     ReleaseConnection();

@@ -8,26 +8,39 @@
 
 namespace wakedb {
 
-// The answers of an InputSource to one execution of a program.
+// The answers of an InputSource to one execution of a program, each with the position of its
+// statement. Another execution can make more or fewer calls, so an index would not identify them.
+// Release 0.4.0 recorded no position: its entries have 0, and belong to any statement.
 struct RecordedInputs {
   // `count` equal answers.
   struct Time {
     int64_t unix_milliseconds = 0;
     uint32_t count = 0;
+    uint64_t position = 0;
 
     WAKEDB_FIELDS(unix_milliseconds, count)
+    WAKEDB_FIELDS_V5(position)
+  };
+
+  struct Rowids : RowidBlock {
+    uint64_t position = 0;
+
+    WAKEDB_FIELDS_V5(position)
   };
 
   size_t GetSizeBytes() const {
     return seed_words.size() * sizeof(uint64_t) + times.size() * sizeof(Time) +
-           rowids.size() * sizeof(RowidBlock);
+           rowids.size() * sizeof(Rowids);
   }
 
   std::vector<uint64_t> seed_words;
   std::vector<Time> times;
-  std::vector<RowidBlock> rowids;
+  std::vector<Rowids> rowids;
+  // When the program started, or 0.
+  int64_t start_unix_milliseconds = 0;
 
   WAKEDB_FIELDS(seed_words, times, rowids)
+  WAKEDB_FIELDS_V5(start_unix_milliseconds)
 };
 
 struct RecordedProgram {
@@ -59,7 +72,6 @@ class TransactionRecorder {
   const TransactionLog& GetLog() const { return log_; }
   // Whether the log would stay within TransactionLog::kMaxBytes.
   bool HasCapacity(const Program& program, const RecordedInputs& inputs = {}) const;
-  // Requires HasCapacity().
   void AddProgram(RecordedProgram recorded);
 
  private:

@@ -39,7 +39,7 @@ enum GuestCall : uint32_t {
   // (statement) -> whether it writes only temporary tables, and may read the main database
   kGuestIsTemporaryWriteFromMain,
   kGuestSetPageLimit,  // (max page count); that of kGuestConfigure still applies
-  kGuestSeedRandom,    // (); replaces the state of SQLite's generator through kHostGenerateRandom
+  kGuestSeedRandom,    // (); replaces the generators' states through kHostGenerateRandom
   // () -> address of the name of a vector index that has libSQL's shadow table, or 0
   kGuestFindIndexWithGraph,
 };
@@ -67,6 +67,8 @@ enum HostCall : uint32_t {
   // (root page, whether the table has AUTOINCREMENT, whether the previous result is in use,
   // SQLite's own choice) -> rowid
   kHostChooseRowid,
+  // (root page, 0, 0, rowid); for a new row of a table with AUTOINCREMENT, unless the host chose it
+  kHostRecordExplicitRowid,
   kHostCallCount,
 };
 
@@ -157,6 +159,8 @@ struct SharedState {
   int64_t total_change_count;
   // Entries of tables and indexes that cursors have moved to. The host resets it.
   uint64_t visited_row_count;
+  // Selects the streams of GenerateSqlRandom(). With one seed, the host never returns to a value.
+  uint64_t statement_position;
 
   // The size of the main file while the host has pinned a snapshot without a write set, or 0.
   uint64_t snapshot_bytes;

@@ -105,13 +105,6 @@ static void SetPageLimit(Pgno max_page_count) {
   sqlite3BtreeMaxPageCount(tree, MAX(MIN(max_page_count, configured_page_limit), page_count));
 }
 
-static void SeedRandom(void) {
-  // The first call discards the generator's state, and the second seeds it.
-  char random_byte;
-  sqlite3_randomness(0, NULL);
-  sqlite3_randomness(1, &random_byte);
-}
-
 static int ConfigureInstance(int page_size, Pgno max_page_count) {
   SeedRandom();
   Btree* const tree = database->aDb[0].pBt;

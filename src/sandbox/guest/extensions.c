@@ -5,9 +5,10 @@
 
 // They are linked with SQLite, not loaded.
 #define SQLITE_CORE 1
-#include <regexp.c>  // NOLINT(bugprone-suspicious-include)
-#include <series.c>  // NOLINT(bugprone-suspicious-include)
-#include <uuid.c>    // NOLINT(bugprone-suspicious-include)
+#include <regexp.c>                           // NOLINT(bugprone-suspicious-include)
+#include <series.c>                           // NOLINT(bugprone-suspicious-include)
+#define sqlite3_randomness GenerateSqlRandom  // NOLINT(readability-identifier-naming)
+#include <uuid.c>                             // NOLINT(bugprone-suspicious-include)
 
 // The extension returns -1, which is true, if it cannot allocate its states.
 static void MatchPattern(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {

@@ -52,6 +52,11 @@ const char* FindIndexWithGraph(void);
 // Returns `result` unless a fault function has replaced it.
 uint32_t ApplyCallFault(enum GuestCall call, uint32_t result);
 
+// Replaces the states of SQLite's generator and of GenerateSqlRandom().
+void SeedRandom(void);
+// Call it when a statement ends, whose last rowid from ChooseRowid() may be unused.
+void ForgetChosenRowid(void);
+
 // Call it before a statement starts, and after one is compiled.
 void ExpireOutdatedStatements(void);
 int RefreshSchema(void);

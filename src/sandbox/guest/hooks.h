@@ -127,6 +127,14 @@ void CodeUniquenessRecheck(struct Parse* parser, struct Table* table, int first_
 // Lets the host replace SQLite's choice `rowid` for a new row of the table at `cursor`. `sequence`
 // is null without AUTOINCREMENT. Moves the cursor, and returns a SQLite result code.
 int ChooseRowid(struct VdbeCursor* cursor, struct sqlite3_value* sequence, long long* rowid);
+// Precedes the insertion of a row into a table with AUTOINCREMENT.
+void ReportInsertedRowid(const struct VdbeCursor* cursor, long long rowid);
+
+// Replaces sqlite3_randomness() for the values that SQL can observe.
+void GenerateSqlRandom(int size_bytes, void* output);
+// repeatable-random.patch exports it.
+void chacha_block(uint32_t* output,
+                  const uint32_t* input);  // NOLINT(readability-identifier-naming)
 
 // Applies the affinities of the columns of `table` to the registers from `row` on.
 void CodeRowAffinity(struct Parse* parser, const struct Table* table, int row);

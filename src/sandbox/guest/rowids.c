@@ -2,10 +2,28 @@
 
 #include "guest.h"
 
+// The latest result of ChooseRowid().
+static struct {
+  const VdbeCursor* cursor;
+  int64_t rowid;
+} chosen;
+
+static bool IsHostedTable(const BtCursor* tree) {
+  return tree->pBtree == database->aDb[0].pBt && tree->pgnoRoot != SCHEMA_ROOT && !IsSpeculating();
+}
+
+void ForgetChosenRowid(void) { chosen.cursor = NULL; }
+
+void ReportInsertedRowid(const VdbeCursor* cursor, long long rowid) {
+  const BtCursor* const tree = cursor->uc.pCursor;
+  if ((cursor != chosen.cursor || rowid != chosen.rowid) && IsHostedTable(tree))
+    CallHost(kHostRecordExplicitRowid, tree->pgnoRoot, 0, 0, rowid);
+  ForgetChosenRowid();
+}
+
 int ChooseRowid(VdbeCursor* cursor, Mem* sequence, long long* rowid) {
   BtCursor* const tree = cursor->uc.pCursor;
-  if (tree->pBtree != database->aDb[0].pBt || tree->pgnoRoot == SCHEMA_ROOT || IsSpeculating())
-    return SQLITE_OK;
+  if (!IsHostedTable(tree)) return SQLITE_OK;
   const int64_t default_rowid = *rowid;
   for (bool is_retry = false;; is_retry = true) {
     *rowid = CallHost(kHostChooseRowid, tree->pgnoRoot, sequence != NULL, is_retry, default_rowid);
@@ -16,6 +34,8 @@ int ChooseRowid(VdbeCursor* cursor, Mem* sequence, long long* rowid) {
     if (code != SQLITE_OK) return code;
     if (order != 0) break;
   }
+  chosen.cursor = cursor;
+  chosen.rowid = *rowid;
   if (sequence != NULL) sequence->u.i = MAX(*rowid, default_rowid - 1);
   return SQLITE_OK;
 }

@@ -169,6 +169,7 @@ int ResetStatement(sqlite3_stmt* statement) {
     AtomicStore(&database->u1.isInterrupted, 0);
   }
   const int code = sqlite3_reset(statement);
+  ForgetChosenRowid();
   // The host binds every parameter each time, so only references to its buffer and large copies are
   // cleared.
   const Vdbe* const machine = (Vdbe*)statement;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/input_source.h"
 #include "sql/runahead/row_prediction.h"
 #include "sql/snapshot_file.h"
 #include "sql/statement_values.h"
@@ -127,7 +128,8 @@ class SpeculativeHost final : public GuestHost {
     const bool is_main_file = request.first == kMainFile;
     switch (request.call) {
       case kHostGetUnixMilliseconds:
-        return connection_.host.HandleRequest(request);
+        // The program's InputSource must see only the calls of the real execution.
+        return GetWallTime().time_since_epoch() / 1ms;
       case kHostOpenScratchFile:
         return *changed_files_.insert(kDiscardedFile).first;
       case kHostReadFile:
@@ -351,6 +353,8 @@ class SpeculativeHost final : public GuestHost {
         if (IsBegin(kind) || kind == StatementKind::kEndTransaction) {
           is_in_transaction = IsBegin(kind);
         } else if ((kind == StatementKind::kQuery || IsWrite(kind)) && size <= kMaxStatementBytes) {
+          if (uint64_t& position = instance_.GetSharedState().statement_position; position != 0)
+            position = MakeStatementPosition(outcomes.size() - 1, step.sql.size() - sql.size());
           RunStatement(sql.substr(0, size), step);
         }
         AddCost(kCostPerStatement + size / 4);

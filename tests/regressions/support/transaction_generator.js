@@ -1,6 +1,9 @@
 // Random transactions for transaction_checker.js. A statement is { sql, kind, pinInputs }.
 // `pinInputs(row, pinsRowid)` returns its SQL with the rowid and random values of the first result row.
 
+const ARCHIVED_ROW_COUNT = 1000;
+
+// No result shows the rows of `messages`, and a trigger deletes each of them. `deliveries` records them.
 export const SCHEMA = `
   CREATE TABLE marks(position INTEGER PRIMARY KEY, transaction_id UNIQUE) WITHOUT ROWID;
   CREATE TABLE cells(id PRIMARY KEY, value CHECK (value < 40)) WITHOUT ROWID;
@@ -15,6 +18,21 @@ export const SCHEMA = `
     INSERT INTO audit VALUES (new.value);
   END;
   CREATE TRIGGER audit_events AFTER INSERT ON events BEGIN INSERT INTO audit VALUES (new.value); END;
+  CREATE TABLE messages(id INTEGER PRIMARY KEY AUTOINCREMENT, created);
+  CREATE TABLE deliveries(sequence PRIMARY KEY, message_id, created, mark_position) WITHOUT ROWID;
+  -- It excludes UPDATE OR FAIL, whose failure does not store the sequence in SQLite either.
+  CREATE TRIGGER send_message AFTER UPDATE ON cells
+  WHEN old.value % 2 AND new.value != old.value + 15 BEGIN
+    INSERT INTO messages VALUES (NULL, julianday());
+  END;
+  CREATE TRIGGER deliver_message AFTER INSERT ON messages BEGIN
+    INSERT INTO deliveries VALUES ((SELECT ifnull(max(sequence), 0) + 1 FROM deliveries), new.id,
+      new.created, (SELECT ifnull(max(position), 0) + 1 FROM marks));
+    DELETE FROM messages;
+  END;
+  CREATE TABLE archive(id INTEGER PRIMARY KEY, body);
+  WITH RECURSIVE n(i) AS (VALUES (0) UNION ALL SELECT i + 1 FROM n LIMIT ${ARCHIVED_ROW_COUNT})
+    INSERT INTO archive SELECT i, randomblob(2100) FROM n;
   WITH RECURSIVE n(i) AS (VALUES (0) UNION ALL SELECT i + 1 FROM n LIMIT 30)
     INSERT INTO cells SELECT i, 0 FROM n;`;
 
@@ -26,6 +44,15 @@ export const STATE_QUERIES = [
   "SELECT name FROM sqlite_schema ORDER BY 1",
   "PRAGMA user_version",
 ];
+
+/** Each query returns the messages that show its violation. */
+export const DELIVERY_RULES = {
+  "an AUTOINCREMENT id was used twice":
+    "SELECT message_id FROM deliveries GROUP BY message_id HAVING count(*) > 1",
+  "a transaction's time fell": `SELECT later.message_id FROM deliveries later JOIN deliveries earlier
+    ON earlier.sequence = later.sequence - 1
+    WHERE earlier.mark_position = later.mark_position AND earlier.created > later.created`,
+};
 
 /** The distance between an explicit rowid and the highest one before it. */
 export const EXPLICIT_ROWID_STEP = 5000;
@@ -85,6 +112,12 @@ export function drawStatements(random) {
     `DELETE FROM ${table} WHERE tag = ${tag} OR (tag IS NULL AND value = ${value})`,
     `SELECT id, value FROM ${table} WHERE tag = ${tag}`,
     drawIndependentInserts(random),
+    "INSERT INTO messages VALUES (NULL, julianday())",
+    // Its page is rarely cached after a takeover.
+    [
+      `SELECT length(body) FROM archive WHERE id = ${random.drawInteger(ARCHIVED_ROW_COUNT)}`,
+      "INSERT INTO messages VALUES (NULL, julianday())",
+    ],
     [
       buildInsert("items", "NULL", value),
       `INSERT INTO links VALUES (last_insert_rowid(), ${cell})`,
@@ -96,6 +129,7 @@ export function drawStatements(random) {
     `UPDATE OR FAIL cells SET value = value + 15 WHERE id BETWEEN ${cell} AND ${cell + 2}`,
     `UPDATE cells SET value = value + 20 WHERE id IN (${cell}, ${otherCell})`,
     `DELETE FROM cells WHERE id = ${cell}`,
+    "INSERT INTO messages VALUES ((SELECT max(message_id) + 1 FROM deliveries), julianday())",
     `DELETE FROM ${table} WHERE id = ${lastRowid}`,
     `INSERT INTO ${table} (id, value) VALUES (${lastRowid} + ${EXPLICIT_ROWID_STEP}, ${value})`,
     `SELECT count(*) FROM ${table} WHERE value = ${value}`,

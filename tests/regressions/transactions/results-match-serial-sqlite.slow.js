@@ -204,6 +204,11 @@ for (const database of databases) {
   );
   const result = checkTransactions({ ...database, finalState });
   violations.push(...result.violations);
+  // The previous release breaks these rules.
+  for (const [rule, sql] of IS_MIXED ? [] : Object.entries(generator.DELIVERY_RULES)) {
+    const [messageIds] = (await cluster.requireSql(cluster.nodes[0], database.name, [sql])).rows;
+    if (messageIds.length > 0) violations.push(`in ${database.name}, ${rule}: ${messageIds}`);
+  }
   counts.checks += result.checkCount;
   const committedIds = new Set(finalState[0].map(([, id]) => id));
   for (const { id, outcome } of database.transactions.values())

@@ -263,6 +263,7 @@ class FaultInjector {
   void ShiftWallClock(const std::string& node_id) {
     const auto offset = DrawValue<Duration>({1s, 1min, 48h});
     SimulatedProcess& process = cluster_.GetProcess(node_id);
+    ++targets_.node_faults[node_id].wall_clock_jump_count;
     if (DrawOneIn(2)) return process.ShiftWallClock(-offset);
     if (offset > kMaxCommitTimeLead) fast_node_ids_.insert(node_id);
     process.ShiftWallClock(offset);

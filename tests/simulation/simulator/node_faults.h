@@ -20,6 +20,7 @@ struct NodeFaults {
   bool underestimates_peer_load = false;
   mutable size_t resignation_count = 0;
   mutable size_t failover_offer_count = 0;
+  size_t wall_clock_jump_count = 0;
   // If set, runs in the node's process before each store request and after each reply.
   std::function<void(const std::string& key)> observe_store_access;
 };

@@ -166,6 +166,7 @@ void RunPhases(Workload& workload, TransactionWorkload* transactions, const Faul
   tasks.JoinAll();
   for (const auto& [node_id, faults] : targets.node_faults) {
     workload.event_counts["resignation"] += faults.resignation_count;
+    workload.event_counts["wall_clock_jump"] += faults.wall_clock_jump_count;
     workload.event_counts["failover_offer"] += faults.failover_offer_count;
   }
   for (const auto* names : {&workload.permanent_names, &workload.transient_names}) {

@@ -6,6 +6,7 @@ namespace wakedb {
 namespace {
 
 constexpr int kAccountCount = 12;
+constexpr int kArchivedRowCount = 40;
 
 TransactionStatement DrawRead(uint64_t key) {
   return {DrawValue({
@@ -16,6 +17,9 @@ TransactionStatement DrawRead(uint64_t key) {
       fmt::format("SELECT id, tag FROM orders WHERE account_id = {} ORDER BY id", key),
       fmt::format("SELECT order_count FROM totals WHERE account_id = {}", key),
       fmt::format("SELECT count(*) FROM notes WHERE notes MATCH 'word{}'", key),
+      // Its page is rarely cached after a sleep or a takeover.
+      fmt::format("SELECT length(body) > 0 FROM archive WHERE id = {}",
+                  GenerateRandom() % kArchivedRowCount),
   })};
 }
 
@@ -32,7 +36,14 @@ TransactionStatement DrawAllocation(WriteId id, uint64_t key) {
   });
 }
 
+// No result shows the times of these rows, and plain SQLite chooses its own rowids.
+TransactionStatement DrawMessage() {
+  return {fmt::format("INSERT INTO messages VALUES ({}, unixepoch('subsec'))",
+                      DrawOneIn(8) ? "(SELECT max(message_id) + 1 FROM deliveries)" : "NULL")};
+}
+
 TransactionStatement DrawWrite(WriteId id, uint64_t key) {
+  if (DrawOneIn(5)) return DrawMessage();
   if (DrawOneIn(3)) return DrawAllocation(id, key);
   if (DrawOneIn(8)) {
     return {DrawValue({
@@ -82,6 +93,22 @@ std::vector<std::string> ListTransactionSchemaStatements() {
        "ON CONFLICT DO UPDATE SET order_count = order_count + 1; END"),
       "CREATE TABLE IF NOT EXISTS events(id INTEGER PRIMARY KEY, value)",
       "CREATE VIRTUAL TABLE IF NOT EXISTS notes USING fts5(body)",
+      "CREATE TABLE IF NOT EXISTS archive(id INTEGER PRIMARY KEY, body)",
+      fmt::format("WITH RECURSIVE n(i) AS (VALUES (0) UNION ALL SELECT i + 1 FROM n LIMIT {}) "
+                  "INSERT OR IGNORE INTO archive SELECT i, randomblob(page_size / 2) "
+                  "FROM n, pragma_page_size",
+                  kArchivedRowCount),
+      "CREATE TABLE IF NOT EXISTS messages(id INTEGER PRIMARY KEY AUTOINCREMENT, created)",
+      // Whether it fires depends on a value that the transaction need not have read.
+      ("CREATE TRIGGER IF NOT EXISTS send_message AFTER UPDATE ON accounts WHEN old.balance % 2 "
+       "BEGIN INSERT INTO messages VALUES (NULL, unixepoch('subsec')); END"),
+      ("CREATE TABLE IF NOT EXISTS deliveries(sequence PRIMARY KEY, message_id, created, "
+       "journal_position) WITHOUT ROWID"),
+      // It deletes the row, so only AUTOINCREMENT keeps the id from being used again.
+      ("CREATE TRIGGER IF NOT EXISTS deliver_message AFTER INSERT ON messages BEGIN "
+       "INSERT INTO deliveries VALUES ((SELECT ifnull(max(sequence), 0) + 1 FROM deliveries), "
+       "new.id, new.created, (SELECT ifnull(max(position), 0) + 1 FROM journal)); "
+       "DELETE FROM messages; END"),
       "COMMIT"};
 }
 

@@ -92,6 +92,7 @@ class TransactionWorkload::Client {
       workload_.checker.CheckFreshness(request, response.token);
     if (response.is_replica) {
       ++workload_.event_counts["replica_transaction"];
+      transaction_.has_run_on_replica = true;
     } else {
       workload_.checker.RecordAcknowledgement(response.token);
     }
@@ -125,6 +126,12 @@ Status TransactionWorkload::CreateDatabase(const std::string& node_id) {
 }
 
 void TransactionWorkload::RunRandomTransaction(const std::string& node_id) {
+  // The next primary has cold pages and no reservations, and continues the replicas' transactions.
+  if (DrawOneIn(150)) {
+    std::ignore = workload_.cluster.CallAdministration(node_id, &Administration::SleepDatabase,
+                                                       kName, CacheDrop::kAll);
+    return;
+  }
   const WriteId id = std::ssize(transactions_) + 1;
   // The transaction's record shows how far it came.
   std::ignore = Client(workload_, node_id, id, transactions_[id]).RunTransaction();
@@ -143,6 +150,29 @@ Status TransactionWorkload::CheckFinalState(const std::string& node_id) {
     RETURN_IF_ERROR(CheckStepResult(workload_.checker, step));
   if (const Status compared = CompareWithSerialRun(dump, dump_program); !compared)
     workload_.checker.ReportViolation(compared.error().message);
+  ASSIGN_OR_RETURN(const QueryResult deliveries,
+                   TestCluster::Client(workload_.cluster, node_id, kName)
+                       .ExecuteSql({"SELECT message_id, created, journal.id FROM deliveries JOIN "
+                                    "journal ON position = journal_position ORDER BY sequence"}));
+  if (const Status checked = CheckDeliveries(deliveries.steps.at(0).rows); !checked)
+    workload_.checker.ReportViolation(checked.error().message);
+  return {};
+}
+
+Status TransactionWorkload::CheckDeliveries(const std::vector<Row>& deliveries) {
+  std::set<int64_t> message_ids;
+  std::map<WriteId, double> latest_times;
+  for (const Row& row : deliveries) {
+    const int64_t message_id = std::get<int64_t>(row.at(0));
+    const double time = std::get<double>(row.at(1));
+    const WriteId id = std::get<int64_t>(row.at(2));
+    if (!message_ids.insert(message_id).second)
+      return MakeViolation("reused rowid: transaction {} got message {}", id, message_id);
+    // A replica and its primary have different clocks.
+    if (std::exchange(latest_times[id], time) > time && !transactions_.at(id).has_run_on_replica &&
+        workload_.event_counts["wall_clock_jump"] == 0)
+      return MakeViolation("falling time: message {} of transaction {}", message_id, id);
+  }
   return {};
 }
 

@@ -13,6 +13,9 @@ namespace wakedb {
 //   skew, lost updates and phantoms.
 // - At each response, all results of a transaction so far must be those of the state that the
 //   response's token names. That excludes reads of commits that were unconfirmed or lost.
+//
+// The table `deliveries` records inputs that no result shows. It must have no AUTOINCREMENT id
+// twice, and the times of one transaction must not fall.
 class TransactionWorkload {
  public:
   explicit TransactionWorkload(Workload& workload) : workload_(workload) {}
@@ -33,6 +36,7 @@ class TransactionWorkload {
     std::vector<StepResult> results;
     // By a response's LSN: how many results the client had then.
     std::map<Lsn, size_t> result_counts;
+    bool has_run_on_replica = false;
     bool may_have_committed = false;
     std::optional<Lsn> acknowledged_lsn;
   };
@@ -41,6 +45,7 @@ class TransactionWorkload {
 
   // Returns the first error.
   Status CompareWithSerialRun(const QueryResult& dump, const Program& dump_program);
+  Status CheckDeliveries(const std::vector<Row>& deliveries);
   // Runs the first `count` statements in an open transaction of `reference`.
   Status CompareStatements(ReferenceDatabase& reference, WriteId id, size_t count);
 
