@@ -33,7 +33,7 @@ The home bucket's spares need no credit: a wake after a quiet period would other
 ### Pending handshakes
 
 The limit on slow connects in the table above was a rate, and exempted commits. It is now a limit of pending handshakes, which follows the origin's own speed: 1 after a slow connect, and one more for each fast one.
-It covers the commits' client too, because it reopens a pool in a few round trips, where the rate needed seconds. One further connect a second finds an origin that has lost the pending ones.
+It covers the commits' client too, because it reopens a pool in a few round trips, where the rate needed seconds. One further connect a second finds an origin that has lost the pending ones, and [a slow path](bugs/core-605-slow-tls-link-limits-connects.md) ends the limit.
 
 `FleetRecoversFromAPauseOfItsOrigin` has 40 clients, an origin that computes 700 handshakes a second, and a pause of 5 s. It counts the requests of over 200 ms among 2,000, from 10 s after the pause.
 

@@ -1,6 +1,7 @@
 #include "http/connect_throttle.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace wakedb {
 namespace {
@@ -40,11 +41,15 @@ bool ConnectThrottle::TryStartConnect(bool is_spare, TimePoint now) {
 bool ConnectThrottle::FinishConnect(TimePoint start_time, TimePoint now, bool is_connected) {
   const std::lock_guard lock(mutex_);
   --pending_count_;
-  if (is_connected) min_duration_ = std::min(min_duration_, now - start_time);
+  if (is_connected) {
+    min_duration_ = std::min(min_duration_, now - start_time);
+    AdoptPathDelay(start_time, now);
+  }
   if (ReduceLimitIfSlow(start_time, now)) return true;
   if (is_connected) {
     fast_connect_time_ = std::max(fast_connect_time_, start_time);
     ++max_pending_count_;
+    reduction_time_ = kNoDeadline;
   }
   return false;
 }
@@ -59,10 +64,25 @@ bool ConnectThrottle::IsLimited(TimePoint now) {
   return now < limit_end_time_;
 }
 
+// With all clients at the lowest limit, a queue at the origin drains, and a slow path stays slow.
+void ConnectThrottle::AdoptPathDelay(TimePoint start_time, TimePoint now) {
+  const Duration duration = now - start_time;
+  if (start_time < reduction_time_ || duration <= min_duration_ + kMaxConnectDelay) return;
+  if (std::chrono::abs(duration - std::exchange(limited_duration_, duration)) >
+      kMaxConnectDelay / 2)
+    return;
+  min_duration_ = duration;
+  limit_end_time_ = now;
+}
+
 bool ConnectThrottle::ReduceLimitIfSlow(TimePoint start_time, TimePoint now) {
   if (now - start_time <= min_duration_ + kMaxConnectDelay) return false;
   // If another connect that started later was fast, only this one's address is slow.
   if (limits_slow_connects_ && fast_connect_time_ < start_time) {
+    if (reduction_time_ > now || now >= limit_end_time_) {
+      reduction_time_ = now;
+      limited_duration_ = {};
+    }
     limit_end_time_ = now + kLimitDuration;
     max_pending_count_ = kMinPendingCount;
   }

@@ -30,6 +30,8 @@ class ConnectThrottle {
   bool IsLimited(TimePoint now);
 
  private:
+  // Ends the limit if two connects under the lowest limit were equally slow.
+  void AdoptPathDelay(TimePoint start_time, TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns whether the connect is slow.
   bool ReduceLimitIfSlow(TimePoint start_time, TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -47,6 +49,9 @@ class ConnectThrottle {
   // It applies until `limit_end_time_`.
   size_t max_pending_count_ ABSL_GUARDED_BY(mutex_) = 0;
   TimePoint limit_end_time_ ABSL_GUARDED_BY(mutex_) = TimePoint::min();
+  // Since then the limit has been the lowest, and the last connect took `limited_duration_`.
+  TimePoint reduction_time_ ABSL_GUARDED_BY(mutex_) = kNoDeadline;
+  Duration limited_duration_ ABSL_GUARDED_BY(mutex_){};
 };
 
 }  // namespace wakedb

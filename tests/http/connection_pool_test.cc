@@ -22,7 +22,7 @@ struct FakeTls final : TlsContext {
       SleepUntil(deadline);
       return MakeError(ErrorCode::kTimeout, "the handshake timed out");
     }
-    TimePoint end_time = GetTime() + kHandshakeDuration;
+    TimePoint end_time = GetTime() + kHandshakeDuration + path_delay;
     if (server_cpu_time > 0s)
       end_time = idle_time = std::max(idle_time + server_cpu_time, end_time);
     SleepUntil(std::min(end_time, deadline));
@@ -36,6 +36,7 @@ struct FakeTls final : TlsContext {
 
   std::atomic<size_t> handshake_count = 0;
   size_t stall_count = 0;
+  Duration path_delay{};
   // The server spends this on one handshake at a time, also on those that have timed out.
   Duration server_cpu_time{};
   TimePoint idle_time;
@@ -283,6 +284,26 @@ TEST_F(ConnectionPoolTest, FleetRecoversFromAPauseOfItsOrigin) {
     clients.JoinAll();
     fmt::print("{} handshakes, {} slow requests\n", tls_->handshake_count.load(), slow_count);
     EXPECT_EQ(slow_count, 0);
+  });
+}
+
+TEST_F(ConnectionPoolTest, SlowPathLimitsConnectsOnlyBriefly) {
+  options_.connect_timeout = 3s;
+  options_.limits_slow_connects = true;
+  RunWithClient([&] {
+    SendRequests(1);
+    tls_->path_delay = 1500ms;
+    // Each request times out, which closes its connection.
+    const HttpRequest request{.target = "/", .extends_deadline_by_wait = true};
+    TaskGroup tasks;
+    const TimePoint end_time = GetTime() + 15s;
+    for (int index = 0; index < 20; ++index) {
+      tasks.SpawnTask([&] {
+        while (GetTime() < end_time) std::ignore = client_->SendRequest(request, GetTime() + 20ms);
+      });
+    }
+    tasks.JoinAll();
+    EXPECT_GT(tls_->handshake_count, 120);
   });
 }
 

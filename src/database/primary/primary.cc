@@ -322,7 +322,7 @@ void Primary::SpawnSnapshotTask(std::atomic<bool>& is_running, std::string_view 
       [this, self = shared_from_this(), &is_running, operation, function] {
         const auto upload = GetNode().uploads.BeginUpload(GetId());
         if (const Status status = (snapshots_.*function)(); !status) {
-          if (status.HasError(ErrorCode::kFenced)) AdvanceState(State::kClosed);
+          CloseIfFenced(status);
           ReportFailure(operation, GetName(), status.error());
           SleepFor(AddJitter(1s));
         }
@@ -331,6 +331,12 @@ void Primary::SpawnSnapshotTask(std::atomic<bool>& is_running, std::string_view 
         FlushIfDue();
       },
       GetBackgroundTag());
+}
+
+void Primary::CloseIfFenced(const Status& status) {
+  // A release fences the other tasks, and closes the primary only after it has retained its claim.
+  if (status.HasError(ErrorCode::kFenced) && state_ < State::kReleasing)
+    AdvanceState(State::kClosed);
 }
 
 std::optional<Usage> Primary::StoreUsage(TimePoint deadline) {
@@ -343,7 +349,7 @@ std::optional<Usage> Primary::StoreUsage(TimePoint deadline) {
   const auto stored = std::make_shared<Future<Status>>();
   SpawnFiber([self = shared_from_this(), stored] {
     Status status = self->snapshots_.CheckpointUsage();
-    if (status.HasError(ErrorCode::kFenced)) self->AdvanceState(State::kClosed);
+    self->CloseIfFenced(status);
     stored->SetValue(std::move(status));
     self->usage_store_permit_.ReleasePermit();
   });

@@ -197,6 +197,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
                          Status (SnapshotWriter::*function)());
   // Returns whether the release was confirmed.
   bool RunRelease();
+  void CloseIfFenced(const Status& status);
   bool TryRetainClaim(const std::function<void()>& end_lease);
 
   const std::shared_ptr<StreamWriter> stream_;

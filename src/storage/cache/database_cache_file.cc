@@ -293,20 +293,29 @@ Result<size_t> DatabaseCacheFile::SaveChanges(absl::FunctionRef<CacheSummary()> 
   // A fork can be local with no data of its own.
   if (!exists_ && !summary.is_local) return 0;
   std::string bytes;
+  Status saved;
   if (header) {
     const std::string encoded = EncodeObject(*header);
     AppendFixed<uint32_t>(bytes, encoded.size());
     bytes += encoded;
     // A header that is cut off makes the next load remove the file.
     bytes.resize(std::min(bytes.size(), kMaxCacheHeaderBytes));
-    RETURN_IF_ERROR(WriteParts(0, std::array{std::string_view(bytes)}));
+    saved = WriteParts(0, std::array{std::string_view(bytes)});
     const std::lock_guard lock(mutex_);
+    has_changed_ |= !saved;
     header_bytes_ = std::max(header_bytes_, RoundUpToSector(bytes.size()));
   }
+  // Also on a full disk. If the stored header still names them, their checksums fail.
   if (!ranges.empty()) {
+    absl::Cleanup keep_ranges = [&] {
+      const std::lock_guard lock(mutex_);
+      discardable_ranges_.insert(discardable_ranges_.end(), ranges.begin(), ranges.end());
+    };
     ASSIGN_OR_RETURN(const auto file, OpenFile(kNoDeadline));
     RETURN_IF_ERROR(file->DiscardRanges(ranges));
+    std::move(keep_ranges).Cancel();
   }
+  RETURN_IF_ERROR(saved);
   return bytes.size();
 }
 

@@ -34,7 +34,7 @@ const deletion = await cluster.sendAdmin(node, "DELETE", "/databases/reused");
 await cluster.sendAdmin(node, "PUT", "/databases/reused", {});
 const reusedStatus = await tryWrite("reused", earlierTokens.reused);
 reportVerdict(
-  (revocation.status === 200 && (revokedStatus === 200 || laterStatus === 401)) ||
-    (deletion.status < 300 && reusedStatus === 200),
+  (revocation.status === 200 && (revokedStatus !== 401 || laterStatus !== 200)) ||
+    (deletion.status < 300 && reusedStatus !== 401),
   `offset ${offsetMs} ms: write with the revoked token ${revokedStatus}, with a later token ${laterStatus}; the deleted database's token on the name's next database ${reusedStatus}`,
 );

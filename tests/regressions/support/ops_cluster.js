@@ -149,7 +149,7 @@ export class ManualCluster {
           jwt_public_key_file: path.join(this.keyDirectory, "jwt-public.pem"),
           cluster_secret_file: path.join(this.keyDirectory, "cluster-secret"),
           // Release 0.3.0 does not have this setting.
-          public_url: node.binary === WAKEDB ? "http://*" : undefined,
+          public_url: /releases\/0\.[123]\./.test(node.binary) ? undefined : "http://*",
         }
       : { insecure_dev: true };
     const settings = {
