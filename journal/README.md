@@ -105,6 +105,8 @@ Each entry records one design decision: the problem, the options that were tried
 - [SQLite in a sandbox](sqlite-sandbox.md)
 - [Patching SQLite](sqlite-patches.md)
 - [Math functions on different nodes](math-functions.md)
+- [Correcting an added function without invalidating its indexes](extension-revision.md)
+- [Behaviours of SQLite that remain](remaining-sqlite-behaviours.md)
 - [Exact vector search, and libSQL's other functions](vector-search.md)
 - [Review of the sandbox boundary](sandbox-review.md)
 - [Correcting SQLite's writes without causing the next bug](sql-corrections.md)

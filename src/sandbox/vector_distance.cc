@@ -110,7 +110,8 @@ auto SumTermsInOrder(size_t term_count, Function compute_terms) {
   return sums;
 }
 
-// The same sums with other rounding errors. The compiler maps the lanes to SIMD registers.
+// The same sums with other rounding errors. The compiler maps the lanes to SIMD registers. Indexes
+// below format level 5 store these results, so the order of the additions must not change.
 template <typename Function>
 auto SumTermsInLanes(size_t term_count, Function compute_terms) {
   decltype(compute_terms(0)) sums{};
@@ -177,13 +178,16 @@ double ConvertToCosineDistance(const std::array<Number, 3>& products) {
   return 1 - dot_product / std::sqrt(double{left_norm * right_norm});
 }
 
-float ComputeEuclideanDistance(uint32_t count, auto left, auto right, float max_distance) {
+float ComputeEuclideanDistance(const VectorPair& vectors, auto left, auto right,
+                               float max_distance) {
+  const uint32_t count = vectors.dimension_count;
   const auto compute_terms = [&](size_t index) {
     const auto difference = left(index) - right(index);
     return std::array{difference * difference};
   };
-  if (max_distance < INFINITY) {
+  if (vectors.adds_in_lanes || max_distance < INFINITY) {
     const double square_sum = SumTermsInLanes(count, compute_terms)[0];
+    if (vectors.adds_in_lanes) return static_cast<float>(std::sqrt(square_sum));
     if (IsInSafeRange(square_sum) &&
         std::sqrt(square_sum) * (1 - GetErrorBound(count)) > max_distance)
       return INFINITY;
@@ -191,14 +195,16 @@ float ComputeEuclideanDistance(uint32_t count, auto left, auto right, float max_
   return static_cast<float>(std::sqrt(double{SumTermsInOrder(count, compute_terms)[0]}));
 }
 
-float ComputeCosineDistance(uint32_t count, auto left, auto right, float max_distance) {
+float ComputeCosineDistance(const VectorPair& vectors, auto left, auto right, float max_distance) {
+  const uint32_t count = vectors.dimension_count;
   const auto compute_terms = [&](size_t index) {
     const auto first = left(index);
     const auto second = right(index);
     return std::array{first * second, first * first, second * second};
   };
-  if (max_distance < INFINITY) {
+  if (vectors.adds_in_lanes || max_distance < INFINITY) {
     const auto products = SumTermsInLanes(count, compute_terms);
+    if (vectors.adds_in_lanes) return static_cast<float>(ConvertToCosineDistance(products));
     if (IsInSafeRange(products[1]) && IsInSafeRange(products[2]) &&
         ConvertToCosineDistance(products) - GetErrorBound(count) > max_distance)
       return INFINITY;
@@ -211,11 +217,12 @@ float ComputeTypedDistance(const VectorPair& vectors, VectorMetric metric, float
   const uint32_t count = vectors.dimension_count;
   const auto left = MakeDecoder<kType>(vectors.left, count);
   const auto right = MakeDecoder<kType>(vectors.right, count);
-  if (metric == kEuclideanMetric) return ComputeEuclideanDistance(count, left, right, max_distance);
+  if (metric == kEuclideanMetric)
+    return ComputeEuclideanDistance(vectors, left, right, max_distance);
   if constexpr (kType == kFloat8Vector) {
     return static_cast<float>(ConvertToCosineDistance(ComputeFloat8Products(vectors)));
   } else {
-    return ComputeCosineDistance(count, left, right, max_distance);
+    return ComputeCosineDistance(vectors, left, right, max_distance);
   }
 }
 
@@ -261,13 +268,14 @@ float ComputeDistance(const VectorPair& vectors, VectorMetric metric, float max_
 }  // namespace wakedb
 
 extern "C" f32 w2c_env_NativeComputeDistance(w2c_env* env, u32 type, u32 metric, u32 left,
-                                             u32 right, u32 dimension_count, f32 max_distance) {
+                                             u32 right, u32 dimension_count, u32 adds_in_lanes,
+                                             f32 max_distance) {
   const wasm_rt_memory_t& memory = reinterpret_cast<const w2c_guest*>(env)->w2c_memory;
   const auto vector_type = static_cast<VectorType>(type);
   if (dimension_count > kMaxDimensionCount ||
       u64{std::max(left, right)} + GetVectorDataBytes(vector_type, dimension_count) > memory.size)
     wasm_rt_trap(WASM_RT_TRAP_OOB);
   return wakedb::ComputeDistance(
-      {vector_type, dimension_count, memory.data + left, memory.data + right},
+      {vector_type, dimension_count, memory.data + left, memory.data + right, adds_in_lanes != 0},
       static_cast<VectorMetric>(metric), max_distance);
 }

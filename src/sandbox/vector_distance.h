@@ -10,6 +10,8 @@ struct VectorPair {
   uint32_t dimension_count;
   const uint8_t* left;
   const uint8_t* right;
+  // Selects the bits of release 0.4.0 instead of libSQL's: each sum has 16 partial sums.
+  bool adds_in_lanes = false;
 };
 
 // Indexes and generated columns can store the result, so it has the bits of libSQL's on x86-64:

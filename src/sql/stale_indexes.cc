@@ -110,18 +110,24 @@ bool WouldReadStaleIndex(SqlConnectionState& connection, GuestScript& script, si
   return is_compiled && connection.guest.reads_stale_index != 0;
 }
 
-SqlStatus CheckTemporaryIndexes(SqlConnectionState& connection) {
+SqlStatus CheckTemporaryIndexes(SqlConnectionState& connection,
+                                std::initializer_list<std::string_view> prefixes) {
   if (connection.guest.has_temporary_database == 0) return {};
-  // The table can have the expression in a virtual column.
-  const auto name = QueryText(connection.host.GetInstance(), R"sql(
-      SELECT name FROM temp.sqlite_master
-      WHERE type != 'trigger' AND (instr(lower(sql), 'like') OR instr(lower(sql), 'glob'))
-        AND tbl_name IN (SELECT tbl_name FROM temp.sqlite_master WHERE type = 'index'))sql");
-  if (name && !*name) return {};
-  connection.governor.RecordFatalError({ErrorCode::kStreamExpired,
-                                        "the upgrade has changed LIKE and GLOB, which a temporary "
-                                        "index may use: open a new stream"});
-  return MakeSqlError("SQLITE_IOERR", "a temporary index is stale");
+  for (const std::string_view prefix : prefixes) {
+    // The table can have the expression in a virtual column.
+    const auto names = QueryRows(connection.host.GetInstance(), R"sql(
+        SELECT name FROM temp.sqlite_master WHERE type != 'trigger' AND instr(upper(sql), ?)
+          AND tbl_name IN (SELECT tbl_name FROM temp.sqlite_master WHERE type = 'index') LIMIT 1)sql",
+                                 {prefix});
+    if (names && names->empty()) continue;
+    connection.governor.RecordFatalError(
+        {ErrorCode::kStreamExpired,
+         fmt::format("the upgrade has changed the results of {} functions, which a temporary index "
+                     "may use: open a new stream",
+                     prefix)});
+    return MakeSqlError("SQLITE_IOERR", "a temporary index is stale");
+  }
+  return {};
 }
 
 SqlStatus RebuildStaleIndexes(SqlConnectionState& connection, TransactionHost& host) {

@@ -9,9 +9,11 @@ namespace wakedb {
 // Whether the statement at `offset` of `script` would read one of them after their rebuild.
 bool WouldReadStaleIndex(SqlConnectionState& connection, GuestScript& script, size_t offset);
 
-// Call it after the behavior of LIKE has changed. If a temporary index may depend on that, it fails
-// the connection, because a read cannot rebuild the index.
-SqlStatus CheckTemporaryIndexes(SqlConnectionState& connection);
+// Call it after the results of the functions whose names start with one of the upper-case
+// `prefixes` have changed. If a temporary index may depend on one, it fails the connection, because
+// a read cannot rebuild the index.
+SqlStatus CheckTemporaryIndexes(SqlConnectionState& connection,
+                                std::initializer_list<std::string_view> prefixes);
 
 // Atomically rebuilds those that differ from their tables, and records that in the file header,
 // with the kinds of failure that the rows have caused. After such a failure, it checks every

@@ -309,6 +309,7 @@ Status StatementRunner::PinSnapshot(StatementKind kind) {
   set_flag(connection_.guest.permits_blob_like, level >= FormatLevel::kV3);
   set_flag(connection_.guest.requires_math_fingerprint, level >= FormatLevel::kV4);
   set_flag(connection_.guest.may_have_older_nodes, level < FormatLevel::kV4);
+  set_flag(connection_.guest.permits_revised_extensions, level >= FormatLevel::kV5);
   if (IsWrite(kind)) return file_.PinForWrite();
   bool may_write = connection_.IsInTransaction() && !IsReadOnly();
   if (may_write) {
@@ -324,10 +325,13 @@ Status StatementRunner::PinSnapshot(StatementKind kind) {
 // SQLite compiles against its cached schema and validates it only when a statement uses a table.
 SqlStatus StatementRunner::CheckSchema() {
   const uint32_t matched_blobs = connection_.guest.like_matches_blobs;
+  const uint32_t used_revised_extensions = connection_.guest.uses_revised_extensions;
   SqlStatus status;
   if (instance_.CallGuest(kGuestRefreshSchema) != SQLITE_OK) status = GetLastSqlError(instance_);
   if (connection_.guest.like_matches_blobs != matched_blobs)
-    RETURN_IF_ERROR(CheckTemporaryIndexes(connection_));
+    RETURN_IF_ERROR(CheckTemporaryIndexes(connection_, {"LIKE", "GLOB"}));
+  if (connection_.guest.uses_revised_extensions != used_revised_extensions)
+    RETURN_IF_ERROR(CheckTemporaryIndexes(connection_, {"REGEXP", "VECTOR"}));
   RETURN_IF_ERROR(status);
   file_.MarkSchemaChecked();
   return {};

@@ -17,9 +17,12 @@ std::optional<std::string> FindIndexWithGraph(SqlConnectionState& connection) {
 SqlStatus DropGraph(Instance& instance, const std::string& index_name) {
   RETURN_IF_ERROR(
       QueryText(instance, "DROP TABLE main." + QuoteIdentifier(index_name + "_shadow")));
-  RETURN_IF_ERROR(QueryRows(instance, fmt::format("DELETE FROM {} WHERE name = ?", kMetadataTable),
-                            {index_name}));
-  return {};
+  // Each VACUUM of libSQL duplicates the row, and a deletion by primary key removes only one.
+  const std::string sql = fmt::format("DELETE FROM {} WHERE name = ? RETURNING 1", kMetadataTable);
+  while (true) {
+    ASSIGN_OR_RETURN(const TextRows rows, QueryRows(instance, sql, {index_name}));
+    if (rows.empty()) return {};
+  }
 }
 
 }  // namespace

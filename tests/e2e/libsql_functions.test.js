@@ -17,8 +17,8 @@ import {
   sendAdminRequest,
 } from "./support/api.js";
 import { startCluster } from "./support/cluster.js";
+import { Generator } from "./support/generator.js";
 
-const SEED = Number(process.env.SEED ?? 1);
 const COLUMN_TYPES = {
   vector32: "F32_BLOB",
   vector64: "F64_BLOB",
@@ -28,34 +28,10 @@ const COLUMN_TYPES = {
   vectorb16: "FB16_BLOB",
 };
 const CONVERSIONS = Object.keys(COLUMN_TYPES);
-const EDGE_ELEMENTS = [0, "-0", 65504, 65520, 1e38, "1e999", 6e-8, 3e-8, 6.1e-5, 1e-45, 2049, 2051];
 const FAILURE = "failure";
-
-class Generator {
-  state = SEED;
-
-  drawFraction() {
-    this.state = (Math.imul(this.state, 1664525) + 1013904223) >>> 0;
-    return this.state / 2 ** 32;
-  }
-  drawInteger(limit) {
-    return Math.floor(this.drawFraction() * limit);
-  }
-  drawItem(items) {
-    return items[this.drawInteger(items.length)];
-  }
-  drawText(parts, maxCount) {
-    const length = this.drawInteger(maxCount + 1);
-    return Array.from({ length }, () => this.drawItem(parts)).join("");
-  }
-  drawVector(length, drawElement = () => 2 * this.drawFraction() - 1) {
-    return `[${Array.from({ length }, drawElement)}]`;
-  }
-  drawWideElement() {
-    if (this.drawInteger(8) === 0) return this.drawItem(EDGE_ELEMENTS);
-    return (this.drawFraction() - 0.5) * 10 ** (this.drawInteger(14) - 8);
-  }
-}
+// libSQL is wrong for a second quantifier, a term after "$", a final backslash, and a named class in
+// brackets. function_references.test.js covers those.
+const FAULTY_LIBSQL_PATTERN = /[*+?}][*+?{]|\$.|\\$|\[.*\\[dw]/;
 
 function openFile(context, path) {
   const client = createClient({ url: `file:${path}` });
@@ -278,10 +254,10 @@ test("libSQL's functions", async (context) => {
     const parts = "a b é A . * + ? | ( ) [ab] [^a] {2} {1,2} \\d \\w \\b $ \\ [".split(" ");
     for (let index = 0; index < 500; ++index) {
       const name = generator.drawItem(["regexp", "regexpi"]);
-      await compare(`SELECT ${name}(?, ?)`, [
-        generator.drawItem(["", "^"]) + generator.drawText(parts, 4),
-        generator.drawText([..."abéA1 "], 5),
-      ]);
+      const pattern = generator.drawItem(["", "^"]) + generator.drawText(parts, 4);
+      const text = generator.drawText([..."abéA1 "], 5);
+      if (!FAULTY_LIBSQL_PATTERN.test(pattern))
+        await compare(`SELECT ${name}(?, ?)`, [pattern, text]);
     }
     for (let index = 0; index < 100; ++index) {
       const args = Array.from({ length: 3 }, () => BigInt(generator.drawInteger(13) - 6));

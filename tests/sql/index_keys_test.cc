@@ -11,7 +11,8 @@
 namespace wakedb {
 namespace {
 
-static_assert(kFunctionRevision == 2, "kGoldenIndexes has the keys of revision 2");
+static_assert(kFunctionRevision == 2 && kExtensionRevision == 0x50000,
+              "kGoldenIndexes and kRevisedIndexes have the keys of these revisions");
 
 // Each index then has one page.
 constexpr uint32_t kPageSize = 32768;
@@ -135,6 +136,38 @@ SQL_TEST(IndexKeysTest, EqualThoseOfTheFunctionRevision) {
   // A write computes its entries in other code than CREATE INDEX.
   session.RunScript("INSERT INTO t(x, i, r, s, n, j) SELECT x, x, x, x, x, j FROM t");
   EXPECT_EQ(session.QueryValue("PRAGMA integrity_check"), Value("ok"));
+}
+
+// The rows have enough elements for the order of additions and rare roundings to matter.
+SQL_TEST(IndexKeysTest, EqualThoseOfTheExtensionRevision) {
+  constexpr struct {
+    // Those of level 4 are from release 0.4.0.
+    uint32_t level4_checksum;
+    uint32_t level5_checksum;
+    const char* call;
+  } kRevisedIndexes[] = {
+      {0x2ec7aadf, 0x05134b76, "vector_distance_l2(text, zeroblob(256))"},
+      {0x3613655f, 0xc89ff255, "vector_distance_cos(text, vector(vector8(text)))"},
+      {0x9c1146ef, 0x04e883f3, "vector64(text)"},
+      {0xc42407c1, 0x0af68d64, "vector_extract(vector64(text))"},
+      {0x814831ba, 0x26337d73, "regexp('^.[+-]?[0-4]+[.]', text) || regexpi('[A-_]\\x31', text)"},
+  };
+  for (const FormatLevel level : {FormatLevel::kV4, FormatLevel::kV5}) {
+    TestDatabase database;
+    database.format_level = level;
+    TestSession session(database);
+    session.RunScript(R"(
+        CREATE TABLE t AS SELECT '[' || group_concat(printf('%d.%05d5e%d', value % 9 + 1,
+          value * 7919 % 100000, value % 31 - 28)) || ']' AS text
+        FROM generate_series(0, 12799) GROUP BY value / 64)");
+    for (const auto& [level4_checksum, level5_checksum, call] : kRevisedIndexes) {
+      const Value keys =
+          session.QueryValue(fmt::format("SELECT group_concat(quote({})) FROM t", call));
+      const auto actual = static_cast<uint32_t>(ComputeChecksum(std::get<std::string>(keys)));
+      const uint32_t expected = level == FormatLevel::kV4 ? level4_checksum : level5_checksum;
+      EXPECT_EQ(fmt::format("{:#010x}", actual), fmt::format("{:#010x}", expected)) << call;
+    }
+  }
 }
 
 SQL_TEST(IndexKeysTest, CoverEveryDeterministicFunction) {

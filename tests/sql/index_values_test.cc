@@ -222,12 +222,28 @@ SQL_TEST(IndexValuesTest, AlterTableRefusesToChangeTheMeaningOfAnIndex) {
   }
 }
 
+SQL_TEST(IndexValuesTest, AddColumnKeepsTheMeaningOfAConstraintOrGeneratedColumn) {
+  for (const char* definition :
+       {R"(g AS ("b"))", R"(g AS ("b") STORED)", R"(g DEFAULT 'b' CHECK (g IN ("a1", "b")))"}) {
+    SCOPED_TRACE(definition);
+    TestDatabase database;
+    TestSession session(database);
+    session.RunScript(
+        fmt::format("CREATE TABLE t(a, {}); INSERT INTO t(a) VALUES (1)", definition));
+    EXPECT_STEP_ERROR(session.RunSql("ALTER TABLE t ADD b DEFAULT 2"), "SQLITE_ERROR",
+                      "a CHECK constraint or generated column uses that identifier");
+    session.RunScript(R"(ALTER TABLE t ADD other DEFAULT 2; ALTER TABLE t RENAME other TO b;
+                         UPDATE t SET a = 3; INSERT INTO t(a) VALUES (4))");
+    EXPECT_EQ(session.QueryValue("SELECT group_concat(g) FROM t"), Value("b,b"));
+  }
+}
+
 SQL_TEST(IndexValuesTest, AlterTableAcceptsANameThatChangesNoEntry) {
   for (const Alteration& alteration : std::initializer_list<Alteration>{
            {"a", "(\"a\") WHERE a = 'b'", "ADD b"},
            {"a", "(\"b\")", "ADD c"},
-           {"a DEFAULT \"b\", v AS (\"b\")", "(a)", "ADD b"},
-           {"a, g AS (\"b\") STORED", "(g)", "ADD b"},
+           {"a DEFAULT \"b\", v AS ('b') CHECK (v != \"c\")", "(a)", "ADD b"},
+           {"a, c, g AS (\"b\") STORED CHECK (g = \"b\")", "(g)", "RENAME c TO b"},
            {"id INTEGER PRIMARY KEY, a", "(id + 1) WHERE rowid > 0", "ADD oid"},
            {"a, c", "(a) WHERE a = \"b\"", "RENAME c TO b"},
            {"a, oid", "(a) WHERE rowid > 0", "DROP oid"}}) {

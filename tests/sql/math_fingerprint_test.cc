@@ -93,7 +93,7 @@ SQL_TEST(MathFingerprintTest, NoCommitKeepsThatOfAnotherNode) {
   session.RunScript("INSERT INTO t(x) VALUES (3)");
   EXPECT_EQ(ReadFingerprint(database), kUnknownMathFingerprint);
   session.RunScript("CREATE INDEX math ON t(cos(x))");
-  EXPECT_EQ(ReadFingerprint(database), ComputeMathFingerprint());
+  EXPECT_EQ(ReadFingerprint(database), ComputeMathFingerprint() ^ kExtensionRevision);
   EXPECT_TRUE(UsesIndex(session, kLookupSql));
 }
 

@@ -24,6 +24,23 @@ Value SearchIndex(TestSession& session, std::string_view name = "near",
       fmt::format("SELECT group_concat(id) FROM vector_top_k('{}', '{}', 9)", name, vector));
 }
 
+SQL_TEST(VectorIndexTest, AnInsertionSearchesTheEarlierState) {
+  for (const char* source :
+       {"SELECT id, upload.v FROM upload, vector_top_k('near', upload.v, 1)",
+        "SELECT (SELECT id FROM vector_top_k('near', v, 1)), v FROM upload",
+        "SELECT * FROM nearest",
+        "VALUES (1, '[8, 0]'), ((SELECT id FROM vector_top_k('near', '[9, 0]', 1)), '[9, 0]')"}) {
+    SCOPED_TRACE(source);
+    TestDatabase database;
+    TestSession session(database);
+    session.RunScript(kSchemaSql);
+    session.RunScript(R"(CREATE TABLE upload (v); INSERT INTO upload VALUES ('[8, 0]'), ('[9, 0]');
+        CREATE VIEW nearest AS SELECT id, v FROM upload, vector_top_k('near', v, 1))");
+    session.RunScript(fmt::format("INSERT INTO item (kind, v) {}", source));
+    EXPECT_EQ(session.QueryValue("SELECT group_concat(kind) FROM item WHERE id > 4"), Value("1,1"));
+  }
+}
+
 SQL_TEST(VectorIndexTest, FollowsWritesAndSchemaChanges) {
   TestDatabase database;
   TestSession session(database);

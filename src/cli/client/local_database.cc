@@ -20,7 +20,8 @@ Error MakeAccessError(std::string_view operation) {
 LocalDatabase::LocalDatabase(LinearMemory memory, FILE* file)
     : instance_(*this, std::move(memory)), main_file_(file) {
   SharedState& state = instance_.GetSharedState();
-  state.permits_blob_like = state.may_extend_caches = state.may_grow_page_cache = true;
+  state.permits_blob_like = state.permits_revised_extensions = true;
+  state.may_extend_caches = state.may_grow_page_cache = true;
   WAKEDB_CHECK(instance_.CallGuest(kGuestConfigure, kPageSize, kMaxPageCount) == SQLITE_OK);
   SetHandleOption(instance_, SQLITE_DBCONFIG_DEFENSIVE, false);
   SetHandleOption(instance_, SQLITE_DBCONFIG_ENABLE_FKEY, false);

@@ -114,6 +114,9 @@ enum : uint32_t {
   kMathFingerprintOffset = 72,
   // Equals no node's.
   kUnknownMathFingerprint = 1,
+  // Those bytes hold `math_fingerprint ^ kExtensionRevision` if the indexes have the results of
+  // REGEXP and the vector functions that format level 5 has introduced.
+  kExtensionRevision = 0x50000,
 };
 
 struct GuestRange {
@@ -201,12 +204,16 @@ struct SharedState {
   uint32_t requires_math_fingerprint;
   // Likewise, whether a node that lacks the functions of extensions.c can open the file.
   uint32_t may_have_older_nodes;
+  // Likewise, whether every node has kExtensionRevision.
+  uint32_t permits_revised_extensions;
   // Whether any schema of this connection has had a vector index.
   uint32_t has_vector_indexes;
   // That of this process.
   uint32_t math_fingerprint;
   // As of that read.
   uint32_t like_matches_blobs;
+  // If 0, REGEXP and the vector functions have the results of release 0.4.0.
+  uint32_t uses_revised_extensions;
   uint32_t rebuild_failures;
   uint32_t stale_dependencies;
   // An earlier value of `stale_dependencies`, whose indexes queries ignore too.

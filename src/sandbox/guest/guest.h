@@ -43,6 +43,8 @@ typedef void SqlFunction(sqlite3_context*, int argument_count, sqlite3_value** a
 void DefineFunction(const char* name, int argument_count, SqlFunction* function);
 void DefineFaultFunctions(void);
 void DefineExtensions(void);
+void DefineRegexpFunctions(void);
+int DefineSeries(void);
 void DefineVectorFunctions(void);
 int DefineVectorSearch(void);
 // Whether DefineExtensions() defines the function `name`, if any function has that name.
@@ -74,7 +76,7 @@ enum IndexDependency {
   // A column for which HasAmbiguousDefault() holds, or a STORED one. It is stale after an import.
   kUsesAmbiguousDefault = 16,
   // A function that the host's C library computes, or an extension. Either can differ in any
-  // imported file, and in one that has not been checked at format level 4.
+  // imported file, and in one that has not been checked at the current format level.
   kUsesMathLibrary = 32,
   // Only within ClassifyIndex().
   kUsesVirtualColumn = 64,

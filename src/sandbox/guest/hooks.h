@@ -68,6 +68,8 @@ bool PrepareVectorIndex(struct Parse* parser, struct Index* index);
 bool PermitIndexBuild(struct Parse* parser, const struct Index* index);
 // Whether `index` has a WHERE clause, apart from the condition that PrepareVectorIndex() adds.
 bool HasDeclaredCondition(const struct Index* index);
+// Whether `instruction` opens vector_top_k(), whose nested statement may then scan `table`.
+bool MaySearchTable(const struct VdbeOp* instruction, const struct Table* table);
 
 // Generates a program that returns "ok", or why the index is invalid.
 void CodeIndexComparison(struct Parse* parser, const char* index_name);

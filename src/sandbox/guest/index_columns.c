@@ -56,6 +56,19 @@ static void CodeRefusalUnlessEmpty(Parse* parser, const Table* table, const char
                      table->zName);
 }
 
+// Whether a CHECK constraint or a generated column of `table` has such an identifier.
+static bool DefinesShadowedIdentifier(Table* table, const char* name, bool includes_strings) {
+  for (int index = 0; table->pCheck != NULL && index < table->pCheck->nExpr; ++index) {
+    if (HasShadowedIdentifier(table->pCheck->a[index].pExpr, name, includes_strings)) return true;
+  }
+  for (Column* column = table->aCol; column < table->aCol + table->nCol; ++column) {
+    if ((column->colFlags & COLFLAG_GENERATED) != 0 &&
+        HasShadowedIdentifier(sqlite3ColumnExpr(table, column), name, includes_strings))
+      return true;
+  }
+  return false;
+}
+
 void CheckNewColumnName(Parse* parser, Table* table, const char* name, bool is_rename) {
   if (sqlite3ColumnIndex(table, name) >= 0) return;
   int changes[table->nCol];
@@ -86,6 +99,15 @@ void CheckNewColumnName(Parse* parser, Table* table, const char* name, bool is_r
     sqlite3DbFree(database, message);
     return;
   }
+  if (!DefinesShadowedIdentifier(table, name, !is_rename)) return;
+  char* const message = sqlite3MPrintf(
+      database,
+      "cannot name a column \"%s\": a CHECK constraint or generated column uses that identifier as "
+      "a string, a boolean or the rowid; to keep a string, add the column under another name and "
+      "rename it",
+      name);
+  CodeRefusalUnlessEmpty(parser, table, message);
+  sqlite3DbFree(database, message);
 }
 
 bool CheckDroppedColumn(Parse* parser, Table* table, int dropped_index) {

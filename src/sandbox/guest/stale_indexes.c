@@ -183,15 +183,21 @@ void WriteFunctionRevision(uint8_t* header) {
 
 void ClearOtherMathFingerprint(uint8_t* header) {
   const uint32_t fingerprint = sqlite3Get4byte(header + kMathFingerprintOffset);
-  if (fingerprint != 0 && fingerprint != shared_state.math_fingerprint)
+  if (fingerprint != 0 && fingerprint != expected_math_fingerprint)
     sqlite3Put4byte(header + kMathFingerprintOffset, kUnknownMathFingerprint);
 }
 
-// Returns the dependency that the fingerprint in `header` makes stale. An empty file has no header.
+// Selects the extensions' revision, and returns the dependency that the fingerprint in `header`
+// makes stale. An empty file has no header.
 static int LoadMathFingerprint(const uint8_t* header) {
   const uint32_t stored = header == NULL ? 0 : sqlite3Get4byte(header + kMathFingerprintOffset);
-  expected_math_fingerprint =
-      shared_state.requires_math_fingerprint || stored != 0 ? shared_state.math_fingerprint : 0;
+  const uint32_t revised = shared_state.math_fingerprint ^ kExtensionRevision;
+  // The file's writer can have seen the format level rise before this node.
+  shared_state.uses_revised_extensions =
+      shared_state.permits_revised_extensions || stored == revised;
+  const uint32_t own =
+      shared_state.uses_revised_extensions ? revised : shared_state.math_fingerprint;
+  expected_math_fingerprint = shared_state.requires_math_fingerprint || stored != 0 ? own : 0;
   return header == NULL || stored == expected_math_fingerprint ? 0 : kUsesMathLibrary;
 }
 

@@ -106,6 +106,7 @@ static int ParseExponent(const char* text) {
 bool ParseElement(const char* text, double* value) {
   // This checks the syntax, and determines the sign.
   if (sqlite3AtoF(text, value) <= 0) return false;
+  if (!shared_state.uses_revised_extensions) return true;
   while (!sqlite3Isdigit(*text) && *text != '.') ++text;
   uint64_t digits = 0;
   int exponent = 0;
@@ -143,7 +144,7 @@ static uint64_t ScaleToInteger(double number, int* exponent) {
 
 double RoundToPrintedDigits(double element) {
   enum { kSevenDigitLimit = 10000000 };
-  if (element == 0 || !isfinite(element)) return element;
+  if (element == 0 || !isfinite(element) || !shared_state.uses_revised_extensions) return element;
   int exponent = 0;
   uint64_t digits = ScaleToInteger(fabs(element), &exponent);
   for (; digits >= kSevenDigitLimit; ++exponent) digits /= 10;

@@ -306,6 +306,17 @@ static int ReadRowid(sqlite3_vtab_cursor* base, sqlite3_int64* rowid) {
   return SQLITE_OK;
 }
 
+// The index's name is an argument, which is unknown when a statement is compiled.
+bool MaySearchTable(const VdbeOp* instruction, const Table* table) {
+  if (instruction->opcode != OP_VOpen ||
+      instruction->p4.pVtab->pMod->pModule->xFilter != StartSearch)
+    return false;
+  for (const Index* index = table->pIndex; index != NULL; index = index->pNext) {
+    if (IsVectorIndex(index)) return true;
+  }
+  return false;
+}
+
 int DefineVectorSearch(void) {
   static const sqlite3_module kModule = {.xConnect = ConnectTable,
                                          .xBestIndex = PlanSearch,

@@ -245,8 +245,8 @@ int MeasureDistance(const Vector* left, const Vector* right, enum VectorMetric m
   const int code = CheckVectorShape(right, left->type, count, error);
   if (code != SQLITE_OK) return code;
   if (left->type != kBitVector) {
-    *distance =
-        NativeComputeDistance(left->type, metric, left->data, right->data, count, max_distance);
+    *distance = NativeComputeDistance(left->type, metric, left->data, right->data, count,
+                                      !shared_state.uses_revised_extensions, max_distance);
     return SQLITE_OK;
   }
   if (metric != kCosineMetric) return FormatError(error, "FLOAT1BIT vectors have no L2 distance");

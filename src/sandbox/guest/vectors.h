@@ -16,7 +16,8 @@ typedef struct {
 
 // A native import. `type` is not kBitVector.
 float NativeComputeDistance(enum VectorType type, enum VectorMetric metric, const void* left,
-                            const void* right, uint32_t dimension_count, float max_distance);
+                            const void* right, uint32_t dimension_count, bool adds_in_lanes,
+                            float max_distance);
 
 // Each function with `error` returns a SQLite result code, and allocates a message for
 // SQLITE_ERROR.
