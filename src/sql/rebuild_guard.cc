@@ -5,6 +5,8 @@
 namespace wakedb {
 namespace {
 
+constexpr char kCopyPrefix[] = "__new_";
+
 // Whether the two tables differ in the rows of their common columns. False if they have none.
 SqlResult<bool> HasOutdatedCopy(Instance& instance, const DroppedTable& table,
                                 const std::string& copy_name) {
@@ -57,7 +59,7 @@ SqlResult<bool> HasParentKeysInCopy(Instance& instance, const DroppedTable& tabl
 
 SqlResult<DropMode> SelectDropMode(Instance& instance, const DroppedTable& table,
                                    DropConditions conditions) {
-  const std::string copy_name = "__new_" + table.name;
+  const std::string copy_name = kCopyPrefix + table.name;
   bool has_parent_keys = false;
   bool is_outdated = false;
   if (table.schema == "main" && conditions.enforces_foreign_keys) {
@@ -73,9 +75,30 @@ SqlResult<DropMode> SelectDropMode(Instance& instance, const DroppedTable& table
         "rebuild the table in one transaction, as drizzle-kit's dialect \"turso\" does",
         table.name, copy_name);
   }
-  if (has_parent_keys && !is_outdated) return DropMode::kWithoutForeignKeys;
+  if (has_parent_keys && !is_outdated) return DropMode::kReplaceWithCopy;
   if (conditions.enforces_foreign_keys) RETURN_IF_ERROR(CheckDropKeepsOtherTables(instance, table));
   return DropMode::kDefault;
+}
+
+SqlStatus DropRebuiltTable(Instance& instance, const std::string& table_name) {
+  const std::string table = QuoteIdentifier(table_name);
+  const std::string copy = QuoteIdentifier(kCopyPrefix + table_name);
+  // Unlike the PRAGMA, this also works in a transaction.
+  SetHandleOption(instance, SQLITE_DBCONFIG_ENABLE_FKEY, false);
+  const auto dropped = QueryText(instance, fmt::format("DROP TABLE main.{}", table));
+  SetHandleOption(instance, SQLITE_DBCONFIG_ENABLE_FKEY, true);
+  RETURN_IF_ERROR(dropped);
+  // The second rename changes the references of the child tables.
+  auto renamed = QueryText(
+      instance,
+      fmt::format("ALTER TABLE main.{0} RENAME TO {1}; ALTER TABLE main.{1} RENAME TO {0}", copy,
+                  table));
+  if (!renamed && renamed.error().code == "SQLITE_ERROR") {
+    renamed.error().message.insert(
+        0, fmt::format("after DROP TABLE {}, its copy {} could not be renamed: ", table, copy));
+  }
+  RETURN_IF_ERROR(renamed);
+  return {};
 }
 
 }  // namespace wakedb

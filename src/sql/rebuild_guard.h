@@ -18,12 +18,17 @@ struct DropConditions {
 enum class DropMode : uint8_t {
   kDefault,
   // The copy has every row and parent key of the table, and will take its name.
-  kWithoutForeignKeys,
+  kReplaceWithCopy,
 };
 
 // Decides how a DROP TABLE runs. Fails if it would lose writes that the copy lacks, or if
 // CheckDropKeepsOtherTables() applies and fails.
 SqlResult<DropMode> SelectDropMode(Instance& instance, const DroppedTable& table,
                                    DropConditions conditions);
+
+// For kReplaceWithCopy. Drops the table without foreign key actions, and makes its child tables
+// reference the copy, so their keys stay enforced until the copy is renamed. The caller must roll
+// back after an error.
+SqlStatus DropRebuiltTable(Instance& instance, const std::string& table_name);
 
 }  // namespace wakedb

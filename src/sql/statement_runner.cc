@@ -5,6 +5,7 @@
 #include "sql/input_source.h"
 #include "sql/migration/migration_history.h"
 #include "sql/rebuild_guard.h"
+#include "sql/savepoint.h"
 #include "sql/stale_indexes.h"
 #include "sql/statement_values.h"
 #include "sql/tokenizer.h"
@@ -252,6 +253,15 @@ SqlStatus StatementRunner::RunAlterColumn(const AlterColumnStatement& statement)
   return {};
 }
 
+SqlStatus StatementRunner::RunNestedDrop(absl::FunctionRef<SqlStatus()> drop_table) {
+  has_started_statement_ = true;
+  const SqlStatus status = RunInSavepoint(connection_, drop_table);
+  // As in RunAlterColumn().
+  connection_.guest.is_read_only = false;
+  if (status && GetStep().kind == Step::Kind::kExecute) writer_.VisitColumns({});
+  return status;
+}
+
 SqlStatus StatementRunner::EnterStatement(StatementKind kind) {
   if (IsWrite(kind) && IsReadOnly()) {
     return MakeSqlError(
@@ -444,14 +454,18 @@ SqlStatus StatementRunner::ExecuteStatement(PreparedStatement& prepared, Stateme
     ASSIGN_OR_RETURN(arguments, BindArguments(statement, GetStep()));
   }
   if (kind != StatementKind::kExplain) RETURN_IF_ERROR(ApplyInterceptedPragma());
-  DropMode drop_mode = DropMode::kDefault;
   if (const DroppedTable* table = connection_.authorizer.GetDroppedTable();
       table != nullptr && IsWrite(kind)) {
     RETURN_IF_ERROR(CheckDropKeepsMigrationHistory(instance_, *table));
     const DropConditions conditions{
         connection_.pragmas.EnforcesForeignKeys(),
         !connection_.IsInTransaction() && context_.state.total_change_count == 0};
-    ASSIGN_OR_RETURN(drop_mode, SelectDropMode(instance_, *table, conditions));
+    ASSIGN_OR_RETURN(const DropMode drop_mode, SelectDropMode(instance_, *table, conditions));
+    // The authorizer replaces `table` when it sees the nested DROP TABLE.
+    if (drop_mode == DropMode::kReplaceWithCopy)
+      return RunNestedDrop([&, name = table->name] { return DropRebuiltTable(instance_, name); });
+    if (IsMigrationHistoryTable(*table))
+      return RunNestedDrop([&] { return DropMigrationHistory(instance_); });
   }
 
   PortableState& session = context_.state;
@@ -473,14 +487,10 @@ SqlStatus StatementRunner::ExecuteStatement(PreparedStatement& prepared, Stateme
     file_.SetStoppableStatement(&prepared.lookup_profile);
   }
   has_started_statement_ = true;
-  // Unlike the PRAGMA, this also works in a transaction. SQLite then compiles the statement again.
-  const bool suspends_keys = drop_mode == DropMode::kWithoutForeignKeys;
-  if (suspends_keys) SetHandleOption(instance_, SQLITE_DBCONFIG_ENABLE_FKEY, false);
   const SqlStatus status = StepToCompletion(prepared);
   file_.SetStoppableStatement(nullptr);
   if (guest.visited_row_count > kMaxLookupRowCount) prepared.lookup_profile.is_refuted = true;
   statement.CallGuest(kGuestReset);
-  if (suspends_keys) SetHandleOption(instance_, SQLITE_DBCONFIG_ENABLE_FKEY, true);
   connection_.runahead.FinishStatement();
 
   summary.rows_read += guest.visited_row_count;

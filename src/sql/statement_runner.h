@@ -42,6 +42,8 @@ class StatementRunner {
   void UpdateResultChecksum(size_t offset);
   SqlStatus PrepareAndRun(StatementKind kind, StepSummary& summary);
   SqlStatus RunAlterColumn(const AlterColumnStatement& statement);
+  // Runs the statements of `drop_table` atomically, instead of the compiled DROP TABLE.
+  SqlStatus RunNestedDrop(absl::FunctionRef<SqlStatus()> drop_table);
   SqlStatus EnterStatement(StatementKind kind);
   // Precedes the write `sql`, so that it maintains and enforces current indexes.
   SqlStatus RebuildIndexesForWrite(StatementKind kind, std::string_view sql);

@@ -147,6 +147,15 @@ test("the shell and a job give a migration the same result", async (context) => 
     }
   });
 
+  await context.test("a script's PRAGMA applies only to its own statements", async () => {
+    for (const pragma of ["query_only = ON", "max_page_count = 1"]) {
+      const { errors } = await compareResults(
+        `INSERT INTO member VALUES (3, 3); PRAGMA ${pragma};`,
+      );
+      assert.deepEqual(errors, ["", ""], pragma);
+    }
+  });
+
   await context.test("invalid scripts", async () => {
     const latin1 = Buffer.from("SELECT 1;\nINSERT INTO note VALUES ('é');", "latin1");
     for (const [script, expectedError] of [...INVALID_SCRIPTS, [latin1, /line 2: .* not UTF-8/]]) {

@@ -62,6 +62,19 @@ TEST(MigrationJob, NamesOfThePreviousReleaseCountAndSurviveASchemaTool) {
   RunWithFixture(test, MakeOptions());
 }
 
+TEST(MigrationJob, JobWithoutAWriteCopiesTheNamesOfThePreviousRelease) {
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("app"));
+    ASSERT_OK(fixture.ExecuteSql("app", kLegacyCreation));
+    ASSERT_OK(fixture.ExecuteSql("app", "INSERT INTO wakedb_migrations VALUES ('a')"));
+    EXPECT_EQ(RunMigration(fixture, {"upgrade", "SELECT 1;"}), "");
+    ASSERT_OK(fixture.ExecuteSql("app", "DROP VIEW wakedb_migrations"));
+    EXPECT_EQ(RunMigration(fixture, {"a", kInsertItem}), "");
+    EXPECT_EQ(QueryInteger(fixture, kCountItems), 40);
+  };
+  RunWithFixture(test, MakeOptions());
+}
+
 TEST(MigrationJob, KeepsTheTableOfThePreviousReleaseBelowFormatLevelFive) {
   TestClusterOptions options = MakeOptions();
   options.get_format_level = [](const std::string&) { return FormatLevel::kV4; };

@@ -88,5 +88,55 @@ SQL_TEST(RebuildGuardTest, DropsAParentWithoutActionsOnlyIfItsCopyHasEveryKey) {
   }
 }
 
+constexpr char kCopiedBlocksSql[] = R"(
+    CREATE TABLE posts(id INTEGER PRIMARY KEY);
+    CREATE TABLE blocks(id INTEGER PRIMARY KEY, post REFERENCES posts ON DELETE CASCADE);
+    CREATE TABLE __new_blocks(id INTEGER PRIMARY KEY, post REFERENCES posts ON DELETE CASCADE);
+    CREATE TABLE texts(block REFERENCES blocks ON DELETE CASCADE);
+    INSERT INTO posts VALUES (1), (2);
+    INSERT INTO blocks VALUES (1, 1), (2, 2);
+    INSERT INTO __new_blocks SELECT * FROM blocks;
+    INSERT INTO texts VALUES (1), (2))";
+
+SQL_TEST(RebuildGuardTest, EnforcesForeignKeysBetweenTheDropAndTheRename) {
+  for (const char* drop_sql : {"DROP TABLE blocks", "BEGIN; DROP TABLE blocks; COMMIT",
+                               "PRAGMA legacy_alter_table = ON; DROP TABLE blocks"}) {
+    TestDatabase database;
+    TestSession session(database);
+    session.RunScript(kCopiedBlocksSql);
+    TestSession(database).RunScript(drop_sql);
+    session.RunScript("DELETE FROM posts WHERE id = 2");
+    EXPECT_STEP_ERROR(session.RunSql("INSERT INTO texts VALUES (2)"), "SQLITE_CONSTRAINT");
+    TestSession(database).RunScript("ALTER TABLE __new_blocks RENAME TO blocks");
+    EXPECT_EQ(session.QueryValue("SELECT sum(block) FROM texts"), Value(1)) << drop_sql;
+    EXPECT_EQ(session.QueryValue(R"(SELECT "table" FROM pragma_foreign_key_list('texts'))"),
+              Value("blocks"));
+  }
+}
+
+SQL_TEST(RebuildGuardTest, KeepsAParentWhoseCopyCannotBeRenamed) {
+  for (const char* prefix : {"", "BEGIN"}) {
+    TestDatabase database;
+    TestSession session(database);
+    session.RunScript(
+        fmt::format("{}; CREATE VIEW ids AS SELECT id FROM blocks; {}", kCopiedBlocksSql, prefix));
+    EXPECT_STEP_ERROR(session.RunSql("DROP TABLE blocks"), "SQLITE_ERROR", "error in view ids");
+    EXPECT_EQ(session.QueryValue("SELECT count(*) FROM ids"), Value(2));
+    EXPECT_STEP_ERROR(session.RunSql("INSERT INTO texts VALUES (3)"), "SQLITE_CONSTRAINT");
+  }
+}
+
+SQL_TEST(RebuildGuardTest, DropsAParentInATransactionThatHasReadAnOlderSnapshot) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(kCopiedBlocksSql);
+  session.RunScript("BEGIN");
+  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM texts"), Value(2));
+  TestSession(database).RunScript("INSERT INTO posts VALUES (3)");
+  EXPECT_EQ(session.RunSql("DROP TABLE blocks").error_code, "");
+  session.RunScript("ALTER TABLE __new_blocks RENAME TO blocks; COMMIT");
+  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM texts, posts"), Value(6));
+}
+
 }  // namespace
 }  // namespace wakedb

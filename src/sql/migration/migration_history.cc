@@ -46,9 +46,10 @@ Result<bool> MigrationHistory::HasName(const std::string& name) const {
 Status MigrationHistory::AddName(const std::string& name, FormatLevel level) const {
   ASSIGN_OR_RETURN(const Tables tables, FindTables());
   const bool has_legacy_table = tables.legacy_type == "table";
-  // The migration may have set query_only.
+  // The migration may have set these PRAGMAs.
   std::vector<Step> steps{
       {.sql = "PRAGMA query_only = OFF"},
+      {.sql = "PRAGMA max_page_count = 4294967294"},
       MakeCreation(kCurrentTable),
       {.sql = fmt::format("INSERT OR IGNORE INTO main.{} (name) VALUES (?)", kCurrentTable),
        .positional_arguments = {name}}};
@@ -79,6 +80,18 @@ SqlStatus CheckDropKeepsMigrationHistory(Instance& instance, const DroppedTable&
   return MakeSqlError("SQLITE_CONSTRAINT",
                       "DROP TABLE {} would let a job apply migration {:?} again. First run {}",
                       kLegacyTable, names[0][0], remedy);
+}
+
+bool IsMigrationHistoryTable(const DroppedTable& table) {
+  return table.schema == "main" && table.name == kCurrentTable;
+}
+
+SqlStatus DropMigrationHistory(Instance& instance) {
+  ASSIGN_OR_RETURN(const TextRows types, QueryRows(instance, kSelectType, {kLegacyTable}));
+  if (!types.empty() && types[0][0] == "view")
+    RETURN_IF_ERROR(QueryText(instance, fmt::format("DROP VIEW main.{}", kLegacyTable)));
+  RETURN_IF_ERROR(QueryText(instance, fmt::format("DROP TABLE main.{}", kCurrentTable)));
+  return {};
 }
 
 }  // namespace wakedb

@@ -36,4 +36,9 @@ class MigrationHistory {
 // Fails if `table` is the table of release 0.4.0 and has the only record of a migration.
 SqlStatus CheckDropKeepsMigrationHistory(Instance& instance, const DroppedTable& table);
 
+bool IsMigrationHistoryTable(const DroppedTable& table);
+// Drops that table and its view, because a view without its table fails every ALTER TABLE that
+// renames something or drops a column. The caller must roll back after an error.
+SqlStatus DropMigrationHistory(Instance& instance);
+
 }  // namespace wakedb

@@ -58,11 +58,13 @@ Status MigrationTransaction::CheckChildRows(const std::set<std::string>& tables)
   const std::vector<std::string_view> placeholders(tables.size(), "(?)");
   ASSIGN_OR_RETURN(
       const std::vector<StepRows> results,
-      execute_steps_({{.sql = fmt::format(kStoreViolation, fmt::join(placeholders, ",")),
+      // The migration may have set query_only.
+      execute_steps_({{.sql = "PRAGMA query_only = OFF"},
+                      {.sql = fmt::format(kStoreViolation, fmt::join(placeholders, ",")),
                        .positional_arguments = {tables.begin(), tables.end()}},
                       {.sql = "SELECT * FROM temp.wakedb_violation"},
                       {.sql = "DROP TABLE temp.wakedb_violation"}}));
-  const StepRows& violations = results[1];
+  const StepRows& violations = results[2];
   if (violations.empty()) return {};
   return MakeError(
       ErrorCode::kInvalidArgument,
