@@ -30,3 +30,17 @@ Keeping the old value [was built and undone](sql-corrections.md#the-constraints-
 
 A result cannot equal both glibc's on each host and the same value on all hosts, because the hosts differ. The same library everywhere [was built](math-functions.md), and broke
 every export with such an index and every imported `CHECK` on identical machines. Only indexes can be recomputed without changing the user's data, and they are.
+
+## A memory error that does not trap (known-09)
+
+A build whose `IsReusable()` is false after any statement gives each request a new instance. The script of known-09 then passes.
+
+| Node's CPU time for a point read over HTTP (µs, two runs of 4,000, on a loaded machine) | 1 table | 50 tables with an index each |
+|---|---|---|
+| Pooled instances | 136, 112 | 109, 110 |
+| A new instance for each request | 255, 287 | 497, 471 |
+
+It was not kept. Every request of every database would cost 2 to 4.5 times as much, growing with the schema, and the transaction that has the memory error could still commit damaged pages.
+
+The two full-text queries that once trapped were not recorded. A generator ran 268,200 queries on nine FTS3, FTS4 and FTS5 tables, with nested operators, `NEAR`, prefixes, both orders,
+and extreme arguments of the auxiliary functions. 86,546 got an ordinary error and none trapped, so there was no fault to correct. It did not cover damaged full-text indexes.
