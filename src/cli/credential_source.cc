@@ -6,12 +6,12 @@
 #include <absl/time/time.h>
 #include <spdlog/spdlog.h>
 
-#include <nlohmann/json.hpp>
 #include <pugixml.hpp>
 
 #include "base/metrics.h"
 #include "cli/serve_config.h"
 #include "runtime/backoff.h"
+#include "server/json_parser.h"
 
 namespace wakedb {
 namespace {
@@ -271,7 +271,7 @@ Result<TemporaryCredentials> ParseStsCredentials(const std::string& body) {
 }
 
 Result<TemporaryCredentials> ParseJsonCredentials(const std::string& body) {
-  const auto object = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
+  const auto object = ParseJson(body, RepeatedKeys::kKeepLast).value_or(nlohmann::json());
   const auto get_text = [&](const char* name) {
     const auto field = object.find(name);
     return field != object.end() && field->is_string() ? field->get<std::string>() : "";

@@ -54,7 +54,9 @@ CLI::Option* AddLabelFlag(CLI::App& command, const char* flag, Json& object,
     for (const std::string& label : labels) {
       const size_t separator = label.find_first_of(":=");
       if (separator == std::string::npos) throw CLI::ValidationError(flag, "expected KEY=VALUE");
-      object["labels"][label.substr(0, separator)] = label.substr(separator + 1);
+      const std::string key = label.substr(0, separator);
+      if (!object["labels"].emplace(key, label.substr(separator + 1)).second)
+        throw CLI::ValidationError(flag, fmt::format("key '{}' is repeated", key));
     }
   };
   return command.add_option_function<std::vector<std::string>>(flag, set_labels, description)

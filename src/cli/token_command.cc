@@ -8,6 +8,7 @@
 
 #include "cli/commands.h"
 #include "cli/serve_config.h"
+#include "server/json_parser.h"
 #include "server/jwt.h"
 
 namespace wakedb {
@@ -102,7 +103,7 @@ Status CreateToken(const CreateOptions& options) {
 
 Status InspectToken(const InspectOptions& options) {
   ASSIGN_OR_RETURN(const std::string payload, ReadUnverifiedPayload(options.token));
-  const auto json = nlohmann::json::parse(payload, nullptr, /*allow_exceptions=*/false);
+  const auto json = ParseJson(payload, RepeatedKeys::kKeepLast).value_or(nlohmann::json());
   if (!json.is_object())
     return MakeError(ErrorCode::kInvalidArgument, "the token's claims are not a JSON object");
   fmt::print("{}\n", json.dump(2));

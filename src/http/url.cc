@@ -50,6 +50,9 @@ Result<QueryParameters> ParseQuery(std::string_view query) {
     if (pair.empty()) continue;
     const size_t separator = pair.find('=');
     ASSIGN_OR_RETURN(const std::string name, DecodeQueryComponent(pair.substr(0, separator)));
+    if (parameters.contains(name))
+      return MakeError(ErrorCode::kInvalidArgument, "query parameter '{:.64}' is repeated",
+                       EncodePercent(name));
     ASSIGN_OR_RETURN(
         parameters[name],
         DecodeQueryComponent(separator == pair.npos ? "" : pair.substr(separator + 1)));

@@ -23,7 +23,7 @@ Result<HttpUrl> ParseHttpUrl(std::string_view text);
 // Returns the Host header that HttpClient sends: HOST:PORT, or HOST for the scheme's default port.
 std::string FormatHostHeader(const HttpUrl& url);
 
-// Parses the text after '?', decoding names and values.
+// Parses the text after '?', decoding names and values. Refuses a repeated name.
 Result<QueryParameters> ParseQuery(std::string_view query);
 
 // Escapes every byte except RFC 3986's unreserved characters and those in `preserved`.

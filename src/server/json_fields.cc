@@ -2,6 +2,8 @@
 
 #include <absl/time/time.h>
 
+#include "server/json_parser.h"
+
 namespace wakedb {
 
 Status CheckFieldNames(const Json& object, std::string_view description,
@@ -20,11 +22,9 @@ Status CheckFieldNames(const Json& object, std::string_view description,
 }
 
 Status ParseBody(std::string_view body, const FieldNames& known_names, Json& object) {
-  try {
-    object = Json::parse(body.empty() ? "{}" : body);
-  } catch (const Json::exception& error) {
-    return MakeError(ErrorCode::kInvalidArgument, "the body is not JSON: {}", error.what());
-  }
+  Result<Json> parsed = ParseJson(body.empty() ? "{}" : body, RepeatedKeys::kRefuse);
+  if (!parsed) parsed.error().message.insert(0, "the body is not JSON that a node accepts: ");
+  ASSIGN_OR_RETURN(object, std::move(parsed));
   return CheckFieldNames(object, "the body", known_names);
 }
 

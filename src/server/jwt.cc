@@ -7,11 +7,10 @@
 #include <openssl/evp.h>
 #include <openssl/pem.h>
 
-#include <nlohmann/json.hpp>
-
 #include "base/bytes.h"
 #include "base/identifiers.h"
 #include "database/api/statement_hints.h"
+#include "server/json_parser.h"
 #include "server/text.h"
 
 namespace wakedb {
@@ -260,7 +259,7 @@ Result<std::string> SignJwt(std::string_view payload, std::string_view private_k
 
 Result<TokenClaims> VerifyJwt(std::string_view token, std::span<const PublicKey> keys) {
   ASSIGN_OR_RETURN(const JwtParts parts, SplitJwt(token));
-  const Json header = Json::parse(parts.header, nullptr, /*allow_exceptions=*/false);
+  const Json header = ParseJson(parts.header, RepeatedKeys::kKeepLast).value_or(Json());
   // Both names select the same signature scheme for an Ed25519 key.
   if (!header.contains("alg") || (header["alg"] != "EdDSA" && header["alg"] != "Ed25519") ||
       header.contains("crit")) {
@@ -274,8 +273,11 @@ Result<TokenClaims> VerifyJwt(std::string_view token, std::span<const PublicKey>
   if (std::ranges::none_of(keys, is_signer)) {
     return MakeInvalidTokenError("the signature matches no configured public key");
   }
+  // RFC 7519, section 4, allows the last of a repeated claim to count.
+  const Result<Json> payload = ParseJson(parts.payload, RepeatedKeys::kKeepLast);
+  if (!payload) return MakeInvalidTokenError("malformed claims: " + payload.error().message);
   try {
-    return ParseClaims(Json::parse(parts.payload));
+    return ParseClaims(*payload);
   } catch (const Json::exception& error) {
     return MakeInvalidTokenError(fmt::format("malformed claims: {}", error.what()));
   }

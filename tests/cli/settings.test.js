@@ -20,6 +20,7 @@ test("db commands set, select by and enforce a database's settings", async (cont
   cli.expectFailure("db move app-1 eu", /not in its allowed_regions/);
   cli.expectFailure("db update app-1 --idle-timeout 5", /--idle-timeout/);
   cli.expectFailure("db update app-1 --label team", /KEY=VALUE/);
+  cli.expectFailure("job delete --label team=b --label team=a", /key 'team' is repeated/);
   assert.deepEqual(listNames("db list --label team=b"), ["app-2"]);
   assert.deepEqual(listNames("db list --prefix app- --region us"), ["app-1"]);
   assert.match(cli.runWakedb("db show app-1"), /labels +\{"plan":"free","team":"a"\}/);

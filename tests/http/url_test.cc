@@ -28,7 +28,7 @@ TEST(Url, RejectsInvalidUrls) {
 TEST(Url, ParsesQuery) {
   EXPECT_EQ(ParseQuery("a=1+2%2B&&b&c=x=y").value(),
             (QueryParameters{{"a", "1 2+"}, {"b", ""}, {"c", "x=y"}}));
-  for (const char* query : {"a=%", "a=%1", "%1g=a", "a=%-1"}) {
+  for (const char* query : {"a=%", "a=%1", "%1g=a", "a=%-1", "a=1&b&a=2", "a&%61"}) {
     EXPECT_ERROR(ParseQuery(query), ErrorCode::kInvalidArgument);
   }
 }

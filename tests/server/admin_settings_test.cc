@@ -53,6 +53,38 @@ TEST_F(AdminSettingsTest, StoresShowsAndResetsEachSetting) {
   });
 }
 
+TEST_F(AdminSettingsTest, RefusesARepeatedParameterOrKey) {
+  RunWithNodes([&] {
+    for (const HttpResponse& response :
+         {SendAdmin("GET", "databases?label=env:preview&label=team:shop"),
+          SendAdmin("GET", "monthly-usage?prefix=a&prefix=s"),
+          SendAdmin("DELETE", "databases/shop?purge=false&purge=true"),
+          SendAdmin("POST", "jobs",
+                    R"({"kind": "delete", "selector": {"prefix": "x", "prefix": "s"}})")}) {
+      EXPECT_EQ(response.status, 400);
+      EXPECT_THAT(response.body, testing::HasSubstr("is repeated"));
+    }
+    EXPECT_THAT(ListNames("databases"), testing::Contains("shop"));
+  });
+}
+
+TEST_F(AdminSettingsTest, RefusesDeeplyNestedJson) {
+  RunWithNodes([&] {
+    const auto nest_arrays = [](size_t depth) {
+      return std::string(depth, '[') + std::string(depth, ']');
+    };
+    const std::string settings = R"({"labels": )" + nest_arrays(1000) + "}";
+    for (const HttpResponse& response :
+         {SendAdmin("POST", "jobs",
+                    R"({"kind": "delete", "selector": {"labels": )" + nest_arrays(100'000) + "}}"),
+          SendAdmin("PATCH", "databases/shop", settings),
+          SendAdmin("POST", "databases/copy/import?settings=" + EncodePercent(settings))}) {
+      EXPECT_EQ(response.status, 400);
+      EXPECT_THAT(response.body, testing::HasSubstr("nested deeper than 64 levels"));
+    }
+  });
+}
+
 TEST_F(AdminSettingsTest, NamesTheFieldOfAnInvalidValue) {
   RunWithNodes([&] {
     Json many_labels;

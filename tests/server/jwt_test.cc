@@ -48,6 +48,15 @@ TEST_F(JwtTest, InterpretsLibsqlClaims) {
   EXPECT_FALSE(VerifyPayload(R"({"admin":"false"})").value().is_admin);
 }
 
+TEST_F(JwtTest, RejectsDeeplyNestedClaims) {
+  const auto nest_claim = [](size_t depth) {
+    return R"({"iat":)" + std::string(depth - 1, '[') + std::string(depth - 1, ']') + "}";
+  };
+  EXPECT_OK(VerifyPayload(nest_claim(64)));
+  for (const size_t depth : {65, 6000})
+    EXPECT_ERROR(VerifyPayload(nest_claim(depth)), ErrorCode::kUnauthenticated, "nested deeper");
+}
+
 TEST_F(JwtTest, RejectsMistypedClaims) {
   for (const char* payload : {"", "null", "[]", R"({"id":7})", R"({"a":"all"})", R"({"p":[]})",
                               R"({"p":{"rw":{"ns":[1]}}})",
