@@ -1,5 +1,5 @@
 /* P1 and P2: which databases a purge selects, beside relocations, both kinds of deletion, the reuse
- * of the name and the loss of a manifest. Each store request is one step, and every process may
+ * of the name and the loss of an object. Each store request is one step, and every process may
  * pause or crash anywhere. Database FIRST starts in bucket 0. Its storage id is the number of moves
  * that it has made, and is in bucket `id % 2`. */
 
@@ -20,7 +20,7 @@ bool has_record[MOVE_COUNT + 1], has_hint[MOVE_COUNT + 1], has_deletion_marker[M
 bool has_relocation_record;
 
 /* What no process can read. */
-bool is_first_live, is_first_restorable, is_manifest_lost;
+bool is_first_live, is_first_restorable, is_manifest_lost, is_entry_lost;
 
 #define HAS_DATABASE(manifest_kind) (manifest_kind == LIVE || manifest_kind == FROZEN)
 #define IS_DELETED_ID(id) \
@@ -103,14 +103,27 @@ proctype ReuseName() {
   atomic { kind[bucket] = LIVE; database[bucket] = SECOND }
 }
 
-/* G5: a late duplicate of an old tombstone takes the place of the lost manifest. */
-proctype LoseManifest() {
-  atomic {
-    kind[entry] == LIVE && database[entry] == FIRST ->
-    kind[entry] = TOMBSTONE;
-    database[entry] = UNNAMED;
-    is_manifest_lost = true
-  }
+/* G5: a late duplicate of an old tombstone takes the place of the lost manifest. Or else the catalog
+ * entry is lost, which looks like a name whose first creation was cancelled. */
+proctype LoseObject() {
+  if
+  :: atomic {
+       kind[entry] == LIVE && database[entry] == FIRST ->
+       kind[entry] = TOMBSTONE;
+       database[entry] = UNNAMED;
+       is_manifest_lost = true
+     }
+  :: is_entry_lost = true
+  fi
+}
+
+/* P1 for a name without an entry. With one, SelectRequestedTarget() applies. */
+proctype SelectCancelledCreation() {
+  bool is_relocated = has_relocation_record;
+  IS_DELETED_ID(0);
+  is_entry_lost;
+  !has_relocation_record || (!is_relocated && NO_P1_RELOCATION_ORDER) || NO_P1_RELOCATION_RECORD;
+  assert(!is_first_live) /* durability */
 }
 
 /* P1: a request finds the database by a tombstone, a record or a relocation record. */
@@ -152,9 +165,10 @@ proctype ResumePurge() {
 }
 
 init {
-  /* Only one of the two searches runs, because neither writes. */
+  /* Only one of the searches runs, because none writes. */
   if
   :: run SelectRequestedTarget()
+  :: run SelectCancelledCreation()
   :: run ResumePurge()
   fi;
   atomic {
@@ -163,6 +177,6 @@ init {
     run DeletePermanently();
     run DeleteRestorably();
     run ReuseName();
-    run LoseManifest()
+    run LoseObject()
   }
 }

@@ -84,10 +84,11 @@ class NodeDatabaseService final : public DatabaseService {
         [this](std::string_view message, const ByteSink&, const std::stop_token& stop_token) {
           return restores_.HandlePeerRequest(message, stop_token);
         });
-    node_.peers.SetCallHandler(PeerMethod::kRunFleetAction,
-                               [this](std::string_view message, const ByteSink&) {
-                                 return fleet_jobs_.HandlePeerRequest(message);
-                               });
+    node_.peers.SetCancellableCallHandler(
+        PeerMethod::kRunFleetAction,
+        [this](std::string_view message, const ByteSink&, const std::stop_token& stop_token) {
+          return fleet_jobs_.HandlePeerRequest(message, stop_token);
+        });
     node_.peers.SetCallHandler(PeerMethod::kScanDatabases,
                                [this](std::string_view message, const ByteSink&) {
                                  return listings_.HandlePeerRequest(message);
@@ -205,14 +206,15 @@ class NodeDatabaseService final : public DatabaseService {
   PrimaryExecutor primary_executor_{node_};
   MemoryController memory_controller_{node_, primaries_, replicas_, primary_executor_};
   QueryRouter router_{node_, catalog_, primaries_, resolver_, replicas_, primary_executor_};
-  OwnerControl control_{node_,     catalog_, primaries_,   resolver_,
-                        replicas_, router_,  revocations_, caches_};
+  JobMonitor job_monitor_{stores_};
+  OwnerControl control_{node_,   catalog_,     primaries_, resolver_,   replicas_,
+                        router_, revocations_, caches_,    job_monitor_};
   RestoreService restores_{node_, catalog_, resolver_};
   RelocationService relocations_{node_, catalog_, primaries_, resolver_};
   RegionFailover failover_{node_, primaries_,
                            std::bind_front(&RelocationService::ResumeRelocation, &relocations_)};
-  PurgeService purges_{node_, catalog_, control_};
-  FleetService fleet_jobs_{{node_, catalog_,
+  PurgeService purges_{node_, catalog_, control_, job_monitor_};
+  FleetService fleet_jobs_{{node_, catalog_, job_monitor_,
                             [this](RequestConditions conditions) {
                               return administration_->BindConditions(std::move(conditions));
                             },
@@ -220,9 +222,9 @@ class NodeDatabaseService final : public DatabaseService {
   ListingService listings_{node_, catalog_};
   StatementCollector statement_collector_{node_, catalog_};
   UsageSampler usage_sampler_{node_, primaries_, replicas_};
-  const std::unique_ptr<Administration> administration_ =
-      CreateClusterAdministration({node_, catalog_, control_, relocations_, usage_sampler_,
-                                   restores_, purges_, fleet_jobs_, caches_, listings_, backups_});
+  const std::unique_ptr<Administration> administration_ = CreateClusterAdministration(
+      {node_, catalog_, control_, relocations_, usage_sampler_, restores_, purges_, fleet_jobs_,
+       job_monitor_, caches_, listings_, backups_});
 };
 
 }  // namespace

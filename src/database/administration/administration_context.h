@@ -30,6 +30,7 @@ struct AdministrationContext {
   RestoreService& restores;
   PurgeService& purges;
   FleetService& fleet_jobs;
+  JobMonitor& job_monitor;
   CacheService& caches;
   ListingService& listings;
   BackupService& backups;

@@ -183,7 +183,9 @@ class ClusterAdministration final : public Administration {
   Result<std::vector<Job>> PurgeDeletedDatabases(const std::string& name,
                                                  std::optional<DatabaseId> database_id) override {
     RETURN_IF_ERROR(ValidateName("database", name));
-    return context_.purges.PurgeDatabases(name, database_id, {}, context_.conditions.stop_token);
+    RequestConditions conditions = context_.conditions;
+    conditions.database_id = database_id;
+    return context_.purges.PurgeDatabases(name, conditions, {});
   }
 
   Result<DatabaseStatus> RestoreBackup(const std::string& name, const BackupSelection& selection,

@@ -1,6 +1,7 @@
 #include "database/administration/database_deleter.h"
 
 #include "database/common/catalog_entry.h"
+#include "database/common/manifest_conditions.h"
 #include "database/common/retry.h"
 #include "database/purge/damaged_manifests.h"
 #include "database/revocation_clock.h"
@@ -24,6 +25,12 @@ Status DatabaseDeleter::DeleteDatabase(const std::string& name) {
 
 Result<std::vector<Job>> DatabaseDeleter::DeleteAndPurgeDatabase(const std::string& name) {
   const Result<Manifest> deleted = WriteTombstone(name, DeletionMode::kPermanent);
+  if (context_.conditions.selector) {
+    // A damaged manifest does not show whether it matches. Success does not show that this request
+    // has deleted the database, so the purge checks the conditions again.
+    if (!deleted.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(deleted);
+    return context_.purges.PurgeDatabases(name, context_.conditions, {});
+  }
   std::vector<Manifest> manifests;
   if (deleted) {
     manifests = {*deleted};
@@ -31,8 +38,7 @@ Result<std::vector<Job>> DatabaseDeleter::DeleteAndPurgeDatabase(const std::stri
     ASSIGN_OR_RETURN(manifests, DeleteDamagedDatabase(name));
   }
   if (manifests.empty() && !deleted.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(deleted);
-  return context_.purges.PurgeDatabases(name, context_.conditions.database_id, manifests,
-                                        context_.conditions.stop_token);
+  return context_.purges.PurgeDatabases(name, context_.conditions, manifests);
 }
 
 // Returns a manifest of the database that it deleted.
@@ -44,7 +50,7 @@ Result<Manifest> DatabaseDeleter::WriteTombstone(const std::string& name, Deleti
   Manifest& manifest = stored->manifest;
   const DatabaseId database_id = manifest.database_id;
   RETURN_IF_ERROR(context_.CheckDatabaseId(name, manifest));
-  RETURN_IF_ERROR(CheckMayDelete(name, manifest.policy, context_.conditions.expiry_time));
+  RETURN_IF_ERROR(CheckMayDelete(name, manifest, context_.conditions));
   if (mode != DeletionMode::kRestorable) {
     const TimePoint deadline = MakeDeadline();
     RETURN_IF_ERROR(RetryUntilDeadline(deadline, ErrorCode::kUnavailable, [&] {

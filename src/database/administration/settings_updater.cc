@@ -1,6 +1,7 @@
 #include "database/administration/settings_updater.h"
 
 #include "database/administration/settings_rules.h"
+#include "database/common/manifest_conditions.h"
 #include "database/common/region_restriction.h"
 #include "database/common/retry.h"
 #include "database/jobs/expiration.h"
@@ -54,8 +55,13 @@ Result<VersionedManifest> SettingsUpdater::UpdateManifest(
     RETURN_IF_ERROR(context_.CheckDatabaseId(name, stored.manifest));
     VersionedManifest next = stored;
     update(next.manifest);
+    // An earlier attempt may have changed what the selector matches, and left the other steps.
+    if (Status matched = CheckSelector(name, stored.manifest, context_.conditions);
+        !matched && EncodeObject(next.manifest) != EncodeObject(stored.manifest)) {
+      return std::unexpected(matched.error());
+    }
     RETURN_IF_ERROR(PrepareChange(name, stored.manifest, next.manifest, MakeStepContext(deadline)));
-    RETURN_IF_ERROR(CheckNotCancelled(context_.conditions.stop_token));
+    RETURN_IF_ERROR(context_.job_monitor.CheckRequestIsActive(context_.conditions));
     return SwapManifest(context_.node.stores.GetStore(stored.manifest.home_region), name,
                         std::move(next), MakeStepContext(deadline));
   };

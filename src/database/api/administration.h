@@ -160,6 +160,10 @@ struct RequestConditions {
   std::optional<DatabaseId> database_id;
   // A deletion acts only on a database that has expired by this time.
   std::optional<WallTime> expiry_time;
+  // A deletion, purge or change of settings acts only on a database that matches it (D5).
+  std::optional<DatabaseSelector> selector;
+  // It also acts only on a state that was current while this job was running (J4).
+  std::optional<JobId> job_id;
 };
 
 // Operations on any database of the cluster. Thread-safe. An unknown database is kNotFound, and a

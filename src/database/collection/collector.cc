@@ -144,6 +144,11 @@ Status VisitPurgeHint(const CollectorServices& services, const CollectionContext
   return VisitLateObjects(context, component, hints);
 }
 
+Status VisitUncollectedDeletion(const CollectorServices& services, const CollectionContext& context,
+                                const std::string& /*component*/, Objects manifests) {
+  return services.purges.CollectDeletedManifest(context, manifests.front().key);
+}
+
 // A pack is a cache, so deleting that of a database re-created meanwhile costs only time.
 Status VisitWakePack(const CollectionContext& context, const std::string& name, Objects packs) {
   ASSIGN_OR_RETURN(const auto stored,
@@ -168,6 +173,16 @@ void StartGarbageCollection(const NodeContext& node, Catalog& catalog, OwnerCont
       {kPinPrefix, kForkIdComponentIndex, options.pass_interval, VisitLateObjects},
       {kDeletedManifestPrefix, 2, options.pass_interval, VisitLateObjects},
       {kPurgeHintPrefix, 2, options.pass_interval, bind_node(VisitPurgeHint)},
+      {.path_prefix = kDeletedManifestPrefix,
+       .component_index = 2,
+       .pass_interval = options.pass_interval,
+       .visit_group = bind_node(VisitUncollectedDeletion),
+       .scans_buckets_without_nodes = true},
+      {.path_prefix = kPurgeHintPrefix,
+       .component_index = 2,
+       .pass_interval = options.pass_interval,
+       .visit_group = bind_node(VisitPurgeHint),
+       .scans_buckets_without_nodes = true},
       {GetPackPrefix(kWorkingSetPack), 1, options.pass_interval, VisitWakePack},
       {GetPackPrefix(kTreePack), 1, options.pass_interval, VisitWakePack},
   };

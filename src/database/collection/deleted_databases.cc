@@ -16,20 +16,36 @@ namespace {
 constexpr size_t kListPageSize = 1000;
 constexpr size_t kReadConcurrency = 64;
 
-struct ManifestPage : DeletedManifests {
-  std::optional<std::string> next_cursor;
-};
-
 bool IsRestorable(const NodeContext& node, const DeletedManifest& entry, WallTime now) {
   return !entry.is_purged &&
          entry.manifest.GetDeletionTime() >
              now - GetRetentionPeriod(node.options.collection, entry.manifest.policy);
 }
 
-// A name can have had its home in any bucket. A cursor is "<name>/<id>".
-Result<ManifestPage> ReadManifestPage(const std::vector<ObjectStore*>& stores,
-                                      const std::string& name, const std::string& start_after,
-                                      size_t max_count, const StoreContext& context) {
+// Adds the name's damaged manifests to `damaged`, whatever `database_id` is.
+Status VisitManifests(const std::vector<ObjectStore*>& stores, const std::string& name,
+                      std::optional<DatabaseId> database_id, const StoreContext& context,
+                      std::vector<DamagedManifest>& damaged,
+                      const std::function<Status(const DeletedManifest&)>& visit_entry) {
+  for (std::optional<std::string> cursor = ""; cursor;) {
+    ASSIGN_OR_RETURN(const DeletedManifestPage page,
+                     ReadDeletedManifestPage(stores, name, *cursor, kListPageSize, context));
+    for (const DeletedManifest& entry : page.entries) {
+      if (!database_id || entry.manifest.database_id == *database_id)
+        RETURN_IF_ERROR(visit_entry(entry));
+    }
+    std::ranges::copy(page.damaged, std::back_inserter(damaged));
+    cursor = page.next_cursor;
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<DeletedManifestPage> ReadDeletedManifestPage(const std::vector<ObjectStore*>& stores,
+                                                    const std::string& name,
+                                                    const std::string& start_after,
+                                                    size_t max_count, const StoreContext& context) {
   const std::string root(kDeletedManifestPrefix);
   const std::string prefix = name.empty() ? root : root + name + '/';
   std::vector<std::pair<std::string, ObjectStore*>> locations;
@@ -47,49 +63,29 @@ Result<ManifestPage> ReadManifestPage(const std::vector<ObjectStore*>& stores,
   is_truncated |= locations.size() > max_count;
   locations.resize(std::min(locations.size(), max_count));
 
-  ManifestPage page{{std::vector<DeletedManifest>(locations.size())}};
+  DeletedManifestPage page{{std::vector<DeletedManifest>(locations.size())}};
   if (is_truncated && !locations.empty())
     page.next_cursor = locations.back().first.substr(root.size());
   RETURN_IF_ERROR(RunConcurrently(locations.size(), kReadConcurrency, [&](size_t index) -> Status {
     const auto& [path, store] = locations[index];
+    const std::string entry_name = path.substr(root.size(), path.rfind('/') - root.size());
     auto result = ReadDeletedManifest(*store, path, context);
     // One damaged manifest must not block the other databases.
     if (result.HasError(ErrorCode::kCorrupt)) {
       if (const auto storage_id = StorageId::ParseHex(path.substr(path.rfind('/') + 1)))
-        page.damaged.push_back({store, *storage_id, std::move(result).error()});
+        page.damaged.push_back({store, *storage_id, std::move(result).error(), entry_name});
       return {};
     }
     ASSIGN_OR_RETURN(std::optional<Manifest> manifest, std::move(result));
     if (!manifest) return {};
     ASSIGN_OR_RETURN(const bool is_purged,
                      IsDatabasePurged(*store, manifest->GetStorageId(), context));
-    page.entries[index] = {path.substr(root.size(), path.rfind('/') - root.size()),
-                           *std::move(manifest), is_purged};
+    page.entries[index] = {entry_name, *std::move(manifest), is_purged};
     return {};
   }));
   std::erase_if(page.entries, [](const DeletedManifest& entry) { return entry.name.empty(); });
   return page;
 }
-
-// Adds the name's damaged manifests to `damaged`, whatever `database_id` is.
-Status VisitManifests(const std::vector<ObjectStore*>& stores, const std::string& name,
-                      std::optional<DatabaseId> database_id, const StoreContext& context,
-                      std::vector<DamagedManifest>& damaged,
-                      const std::function<Status(const DeletedManifest&)>& visit_entry) {
-  for (std::optional<std::string> cursor = ""; cursor;) {
-    ASSIGN_OR_RETURN(const ManifestPage page,
-                     ReadManifestPage(stores, name, *cursor, kListPageSize, context));
-    for (const DeletedManifest& entry : page.entries) {
-      if (!database_id || entry.manifest.database_id == *database_id)
-        RETURN_IF_ERROR(visit_entry(entry));
-    }
-    std::ranges::copy(page.damaged, std::back_inserter(damaged));
-    cursor = page.next_cursor;
-  }
-  return {};
-}
-
-}  // namespace
 
 Result<DeletedDatabaseListing> ListRestorableDatabases(const NodeContext& node,
                                                        const std::string& name,
@@ -102,8 +98,9 @@ Result<DeletedDatabaseListing> ListRestorableDatabases(const NodeContext& node,
     RETURN_IF_ERROR(ValidateName("cursor", start_after.substr(separator_index + 1)));
   }
   ASSIGN_OR_RETURN(const WallTime now, ReadRetentionClock(node, context));
-  ASSIGN_OR_RETURN(const ManifestPage page, ReadManifestPage(node.stores.GetDistinctStores(), name,
-                                                             start_after, max_count, context));
+  ASSIGN_OR_RETURN(const DeletedManifestPage page,
+                   ReadDeletedManifestPage(node.stores.GetDistinctStores(), name, start_after,
+                                           max_count, context));
   for (const DamagedManifest& damaged : page.damaged)
     spdlog::error("manifest_unreadable error={:?}", damaged.error.message);
   DeletedDatabaseListing listing{.next_cursor = page.next_cursor};

@@ -19,12 +19,24 @@ struct DamagedManifest {
   ObjectStore* store = nullptr;
   StorageId storage_id;
   Error error;
+  std::string name;
 };
 
 struct DeletedManifests {
   std::vector<DeletedManifest> entries;
   std::vector<DamagedManifest> damaged;
 };
+
+struct DeletedManifestPage : DeletedManifests {
+  std::optional<std::string> next_cursor;
+};
+
+// Reads those of `name`, or of any name if that is empty. A name can have had its home in any
+// bucket. A cursor is "<name>/<id>".
+Result<DeletedManifestPage> ReadDeletedManifestPage(const std::vector<ObjectStore*>& stores,
+                                                    const std::string& name,
+                                                    const std::string& start_after,
+                                                    size_t max_count, const StoreContext& context);
 
 // Implements Administration::ListDeletedDatabases().
 Result<DeletedDatabaseListing> ListRestorableDatabases(const NodeContext& node,

@@ -27,12 +27,22 @@ void ReportFailure(std::string_view path, const Status& status) {
   spdlog::warn("collection_deferred path={:?} error={:?}", path, status.error().message);
 }
 
-Status ScanPartition(const NodeContext& node, const ObjectScan& scan, size_t partition_index) {
+std::vector<ObjectStore*> ListScannedStores(const NodeContext& node, const ObjectScan& scan) {
+  if (scan.scans_backup_store) return {node.options.backup.store.get()};
+  if (!scan.scans_buckets_without_nodes) return {&node.GetLocalStore()};
+  std::vector<ObjectStore*> stores = node.stores.GetDistinctStores();
+  for (const NodeStatus& peer : node.membership.ListNodes())
+    std::erase(stores, &node.stores.GetStore(peer.node->region));
+  return stores;
+}
+
+Status ScanPartition(const NodeContext& node, const ObjectScan& scan, ObjectStore& store,
+                     size_t partition_index) {
   const CollectionOptions& options = node.options.collection;
-  ObjectStore& store = scan.scans_backup_store ? *node.options.backup.store : node.GetLocalStore();
   const std::string key_prefix = AddPartitionPrefix(partition_index, scan.path_prefix);
   std::string cursor;
-  while (IsScanAssignedToNode(node, key_prefix, scan.scans_backup_store)) {
+  while (IsScanAssignedToNode(node, key_prefix,
+                              scan.scans_backup_store || scan.scans_buckets_without_nodes)) {
     SleepFor(options.step_interval);
     ASSIGN_OR_RETURN(auto listing,
                      store.ListObjects(key_prefix, cursor, kListPageSize, MakeStepContext()));
@@ -87,7 +97,8 @@ bool IsScanAssignedToNode(const NodeContext& node, std::string_view key_prefix,
 
 void RunObjectScan(const NodeContext& node, const ObjectScan& scan) {
   const std::string label =
-      fmt::format("{}{}", scan.scans_backup_store ? "backup_store:" : "", scan.path_prefix);
+      fmt::format("{}{}{}", scan.scans_backup_store ? "backup_store:" : "",
+                  scan.scans_buckets_without_nodes ? "without_nodes:" : "", scan.path_prefix);
   auto& pass_seconds =
       RegisterGauge("wakedb_collection_pass_seconds",
                     "Duration of the last garbage collection pass.", {{"prefix", label}});
@@ -96,9 +107,11 @@ void RunObjectScan(const NodeContext& node, const ObjectScan& scan) {
   while (true) {
     SleepFor(AddJitter(scan.pass_interval));
     const TimePoint start_time = GetTime();
-    for (size_t offset = 0; offset < kPartitionCount; ++offset) {
-      ReportFailure(scan.path_prefix,
-                    ScanPartition(node, scan, (first_index + offset) % kPartitionCount));
+    for (ObjectStore* const store : ListScannedStores(node, scan)) {
+      for (size_t offset = 0; offset < kPartitionCount; ++offset) {
+        ReportFailure(scan.path_prefix,
+                      ScanPartition(node, scan, *store, (first_index + offset) % kPartitionCount));
+      }
     }
     pass_seconds.Set(ToSeconds(GetTime() - start_time));
   }

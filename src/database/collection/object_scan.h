@@ -17,6 +17,8 @@ struct ObjectScan {
       visit_group;
   // All nodes of the cluster then share the scan.
   bool scans_backup_store = false;
+  // Likewise, for the buckets that no known node has as its own.
+  bool scans_buckets_without_nodes = false;
 };
 
 // In a pin's path.

@@ -4,6 +4,7 @@
 
 #include "database/api/session.h"
 #include "database/jobs/fleet_selection.h"
+#include "database/jobs/job_monitor.h"
 
 namespace wakedb {
 
@@ -11,16 +12,19 @@ namespace wakedb {
 struct FleetServices {
   const NodeContext& node;
   Catalog& catalog;
+  JobMonitor& job_monitor;
   std::function<std::unique_ptr<Administration>(RequestConditions)> bind_administration;
   std::function<std::unique_ptr<Session>(const std::string& database_name)> open_session;
 };
 
 // Runs the action on a node of the database's region if that has one, because its many serial store
-// requests would otherwise cross regions. Fails with kNotFound if the database was deleted.
-Status RunFleetAction(const FleetServices& services, const FleetJobRequest& request,
-                      const SelectedDatabase& database);
+// requests would otherwise cross regions. Fails with kNotFound if the database was deleted or no
+// longer matches the selector, or if the job has ended.
+Status RunFleetAction(const FleetServices& services, JobId job_id, const FleetJobRequest& request,
+                      const SelectedDatabase& database, const std::stop_token& stop_token);
 
 // The handler of PeerMethod::kRunFleetAction.
-Result<std::string> HandleFleetAction(const FleetServices& services, std::string_view message);
+Result<std::string> HandleFleetAction(const FleetServices& services, std::string_view message,
+                                      const std::stop_token& stop_token);
 
 }  // namespace wakedb

@@ -8,6 +8,7 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kPageSize = 1000;
+constexpr size_t kReadConcurrency = 16;
 
 struct StoredSelection {
   static constexpr ObjectFormat kFormat = {"WKJS", 1};
@@ -38,18 +39,23 @@ Result<SelectionPage> SelectLiveDatabases(const NodeContext& node, Catalog& cata
   return page;
 }
 
-Result<SelectionPage> SelectRestorableDatabases(const NodeContext& node,
-                                                const DatabaseSelector& selector,
-                                                const std::string& cursor,
-                                                const StoreContext& context) {
+Result<SelectionPage> SelectDeletedDatabases(const NodeContext& node,
+                                             const DatabaseSelector& selector,
+                                             const std::string& cursor,
+                                             const StoreContext& context) {
   // A cursor is "<name>/<id>", so the names with the prefix follow the prefix itself.
-  ASSIGN_OR_RETURN(const DeletedDatabaseListing listing,
-                   ListRestorableDatabases(node, "", cursor.empty() ? selector.prefix : cursor,
-                                           kPageSize, context));
+  ASSIGN_OR_RETURN(
+      const DeletedManifestPage listing,
+      ReadDeletedManifestPage(node.stores.GetDistinctStores(), "",
+                              cursor.empty() ? selector.prefix : cursor, kPageSize, context));
   SelectionPage page;
-  for (const DeletedDatabaseStatus& status : listing.databases) {
-    if (selector.Matches(status.name, status.primary_region, status.labels))
-      page.databases.push_back({status.name, status.token.database_id, status.primary_region});
+  for (const DeletedManifest& entry : listing.entries) {
+    const Manifest& manifest = entry.manifest;
+    if (selector.Matches(entry.name, manifest.primary_region, manifest.policy.labels))
+      page.databases.push_back({entry.name, manifest.database_id, manifest.primary_region});
+  }
+  for (const DamagedManifest& damaged : listing.damaged) {
+    if (damaged.name.starts_with(selector.prefix)) page.databases.push_back({damaged.name});
   }
   if (listing.next_cursor && listing.next_cursor->starts_with(selector.prefix))
     page.next_cursor = listing.next_cursor;
@@ -71,6 +77,23 @@ Result<std::vector<SelectedDatabase>> ReadSelection(const RegionalStores& stores
   ASSIGN_OR_RETURN(const auto object, stores.default_store->GetObject(key, std::nullopt, context));
   ASSIGN_OR_RETURN(auto selection, DecodeObject<StoredSelection>(object.bytes, key));
   return std::move(selection.databases);
+}
+
+Result<std::vector<DatabaseId>> ReadSelectedIds(const RegionalStores& stores,
+                                                std::span<const UniqueId> selection_ids,
+                                                const StoreContext& context) {
+  std::vector<DatabaseId> ids;
+  RETURN_IF_ERROR(
+      RunConcurrently(selection_ids.size(), kReadConcurrency, [&](size_t index) -> Status {
+        ASSIGN_OR_RETURN(const auto databases,
+                         ReadSelection(stores, selection_ids[index], context));
+        for (const SelectedDatabase& database : databases) {
+          if (database.database_id != DatabaseId()) ids.push_back(database.database_id);
+        }
+        return {};
+      }));
+  std::ranges::sort(ids);
+  return ids;
 }
 
 }  // namespace wakedb

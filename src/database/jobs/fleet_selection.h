@@ -27,10 +27,11 @@ struct SelectionPage {
 Result<SelectionPage> SelectLiveDatabases(const NodeContext& node, Catalog& catalog,
                                           const DatabaseSelector& selector,
                                           const std::string& cursor);
-Result<SelectionPage> SelectRestorableDatabases(const NodeContext& node,
-                                                const DatabaseSelector& selector,
-                                                const std::string& cursor,
-                                                const StoreContext& context);
+// Also selects those whose retention period has ended, or whose purge has begun.
+Result<SelectionPage> SelectDeletedDatabases(const NodeContext& node,
+                                             const DatabaseSelector& selector,
+                                             const std::string& cursor,
+                                             const StoreContext& context);
 
 // Stores an immutable object, and returns its new id.
 Result<UniqueId> WriteSelection(const RegionalStores& stores,
@@ -38,5 +39,9 @@ Result<UniqueId> WriteSelection(const RegionalStores& stores,
                                 const StoreContext& context);
 Result<std::vector<SelectedDatabase>> ReadSelection(const RegionalStores& stores, UniqueId id,
                                                     const StoreContext& context);
+// Returns the ids of their undamaged databases in ascending order.
+Result<std::vector<DatabaseId>> ReadSelectedIds(const RegionalStores& stores,
+                                                std::span<const UniqueId> selection_ids,
+                                                const StoreContext& context);
 
 }  // namespace wakedb

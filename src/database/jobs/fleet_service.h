@@ -16,11 +16,12 @@ class FleetService {
 
   // Checks everything but `request.settings`, and returns once the job is stored.
   Result<Job> StartJob(FleetJobRequest request, const StoreContext& context);
-  // The databases that the worker has already started are finished. An ended job stays as it is.
+  // Its actions then stop (J4). An ended job stays as it is.
   Result<Job> CancelJob(JobId id, const StoreContext& context);
 
-  Result<std::string> HandlePeerRequest(std::string_view message) const {
-    return HandleFleetAction(services_, message);
+  Result<std::string> HandlePeerRequest(std::string_view message,
+                                        const std::stop_token& stop_token) const {
+    return HandleFleetAction(services_, message, stop_token);
   }
 
   const FleetServices& GetServices() const { return services_; }

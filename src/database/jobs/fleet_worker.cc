@@ -1,5 +1,6 @@
 #include "database/jobs/fleet_worker.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <map>
@@ -13,7 +14,7 @@ namespace {
 constexpr Duration kStepTimeout = 2min;
 // How long the retryable errors of one database, or the outage of one region's bucket, are retried.
 constexpr Duration kDatabaseTimeout = 2min;
-// No database starts later than this after the job was last read, so that a cancellation shows.
+// How often the outcomes are stored, and the job is read for a cancellation or another worker.
 constexpr Duration kCheckpointInterval = 2s;
 constexpr Duration kMaxOutageRetryDelay = 5s;
 constexpr size_t kMaxErrorSize = 300;
@@ -62,6 +63,7 @@ class FleetWorker {
     const FleetTask task = std::get<FleetTask>(stored_.job.task);
     const FleetPosition& position = task.position;
     if (position.phase < FleetPhase::kRunning) return SelectNextPage(task);
+    live_ids_.reset();
     if (task.request.is_dry_run || position.selection_index >= task.selection_ids.size())
       return FinishPhase(task);
     const UniqueId selection_id = task.selection_ids[position.selection_index];
@@ -92,12 +94,14 @@ class FleetWorker {
     const std::string& cursor = initial.position.cursor;
     const bool selects_live = initial.position.phase == FleetPhase::kSelectingLive;
     ASSIGN_OR_RETURN(
-        const SelectionPage page,
-        selects_live
-            ? SelectLiveDatabases(node_, services_.catalog, request.selector, cursor)
-            : SelectRestorableDatabases(node_, request.selector, cursor, MakeStepContext()));
+        SelectionPage page,
+        selects_live ? SelectLiveDatabases(node_, services_.catalog, request.selector, cursor)
+                     : SelectDeletedDatabases(node_, request.selector, cursor, MakeStepContext()));
+    if (!selects_live) RETURN_IF_ERROR(RemoveSelectedDatabases(initial, page));
     std::optional<UniqueId> selection_id;
-    if (!page.databases.empty() && !request.is_dry_run) {
+    // RemoveSelectedDatabases() needs those of a purge's dry run too.
+    if (!page.databases.empty() &&
+        (!request.is_dry_run || (selects_live && request.kind == FleetJobKind::kPurge))) {
       ASSIGN_OR_RETURN(selection_id,
                        WriteSelection(node_.stores, page.databases, MakeStepContext()));
     }
@@ -114,6 +118,19 @@ class FleetWorker {
                                 ? FleetPhase::kSelectingDeleted
                                 : FleetPhase::kRunning;
     });
+  }
+
+  // A database that was deleted after its page of live databases is in a page of deleted ones too.
+  Status RemoveSelectedDatabases(const FleetTask& task, SelectionPage& page) {
+    if (page.databases.empty()) return {};
+    if (!live_ids_) {
+      ASSIGN_OR_RETURN(live_ids_,
+                       ReadSelectedIds(node_.stores, task.selection_ids, MakeStepContext()));
+    }
+    std::erase_if(page.databases, [&](const SelectedDatabase& database) {
+      return std::ranges::binary_search(*live_ids_, database.database_id);
+    });
+    return {};
   }
 
   Status FinishPhase(const FleetTask& initial) {
@@ -137,28 +154,37 @@ class FleetWorker {
 
   // The databases of a region share the timeout of an outage, so that a lost bucket delays those of
   // other regions only once.
-  Status RetryAction(const FleetJobRequest& request, const SelectedDatabase& database) {
+  Status RetryAction(const FleetJobRequest& request, const SelectedDatabase& database,
+                     const std::stop_token& stop_token) {
+    std::optional<Status> first_status;
+    const auto run_attempt = [&] {
+      if (first_status) return *std::exchange(first_status, std::nullopt);
+      return RunFleetAction(services_, stored_.job.id, request, database, stop_token);
+    };
     // The timeout starts after the first attempt, because a migration can run for longer.
-    std::optional<Status> first_status = RunFleetAction(services_, request, database);
+    first_status = run_attempt();
     const TimePoint deadline = GetTime() + kDatabaseTimeout;
     for (Backoff backoff(kMaxOutageRetryDelay);;) {
-      Status status = RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, [&] {
-        if (first_status) return *std::exchange(first_status, std::nullopt);
-        return RunFleetAction(services_, request, database);
-      });
+      Status status =
+          RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, run_attempt, stop_token);
       if (status) outage_deadlines_.erase(database.primary_region);
       if (status || !IsBucketUnreachable(status.error())) return status;
       const TimePoint outage_deadline =
           outage_deadlines_.try_emplace(database.primary_region, deadline).first->second;
-      if (!backoff.WaitBeforeRetry(std::min(deadline, outage_deadline)) || !stored_.job.IsRunning())
+      if (!backoff.WaitBeforeRetry(std::min(deadline, outage_deadline)) ||
+          stop_token.stop_requested())
         return status;
     }
   }
 
-  Status RunAction(const FleetJobRequest& request, const SelectedDatabase& database) {
-    Status status = RetryAction(request, database);
-    // It has been deleted since the selection, perhaps by an earlier attempt.
+  Status RunAction(const FleetJobRequest& request, const SelectedDatabase& database,
+                   const std::stop_token& stop_token) {
+    Status status = RetryAction(request, database, stop_token);
+    // Since the selection it has been deleted, perhaps by an earlier attempt, or has stopped
+    // matching.
     if (status || status.HasError(ErrorCode::kNotFound)) return {};
+    // No checkpoint follows.
+    if (stop_token.stop_requested()) return status;
     spdlog::warn("job_database_failed id={} database={} error={:?}", stored_.job.id.ToString(),
                  database.name, status.error().message);
     return status;
@@ -172,14 +198,17 @@ class FleetWorker {
     size_t started_count = 0;
     Future<std::monostate> last_end;
     const FleetJobRequest request = current.request;
+    const std::stop_source stop_source;
     TaskGroup actions;
+    // No checkpoint would count the remaining actions, or see a cancellation.
+    const absl::Cleanup stop_actions = [&] { stop_source.request_stop(); };
     for (size_t recorded_count = 0;;) {
       const TimePoint end_time = GetTime() + kCheckpointInterval;
       while (started_count < databases.size() && GetTime() < end_time &&
              permits.AcquirePermit(end_time)) {
         ++running_count;
         actions.SpawnTask([&, index = started_count++] {
-          outcomes[index] = RunAction(request, databases[index]);
+          outcomes[index] = RunAction(request, databases[index], stop_source.get_token());
           permits.ReleasePermit();
           if (--running_count == 0 && started_count == databases.size()) last_end.SetValue({});
         });
@@ -237,6 +266,8 @@ class FleetWorker {
   const FleetServices& services_;
   const NodeContext& node_;
   StoredJob stored_;
+  // While it selects deleted databases: the ids that the earlier pages have, in ascending order.
+  std::optional<std::vector<DatabaseId>> live_ids_;
   UniqueId selection_id_;
   std::vector<SelectedDatabase> selection_;
   // By primary region, while its actions find a bucket unreachable.

@@ -165,13 +165,21 @@ void Primary::StartRelease(ReleaseMode mode) {
         const bool is_released = self->RunRelease();
         // First, so that the next wake does not wait for the packs.
         self->AdvanceState(State::kClosed);
-        if (is_released && self->release_mode_ <= ReleaseMode::kSleep) {
+        if (is_released && !self->is_deleting_) {
           const Status updated = self->snapshots_.UpdateWakePacks();
           if (!updated) ReportFailure("pack_update", self->GetName(), updated.error());
         }
         self->release_completion_.SetValue({});
       },
       GetBackgroundTag());
+}
+
+void Primary::StartDeletion(DeletionMode mode, ManifestPredicate may_delete) {
+  {
+    const std::lock_guard lock(mutex_);
+    pending_deletion_ = std::make_shared<const Deletion>(mode, std::move(may_delete));
+  }
+  StartRelease(ReleaseMode::kSleep);
 }
 
 bool Primary::TryStartRelease(Duration stall_timeout, TimePoint deadline) {
@@ -206,19 +214,30 @@ bool Primary::RunRelease() {
   const auto end_lease = [&] { AdvanceState(State::kReleasing); };
   if (TryRetainClaim(end_lease)) return true;
   // Until the tail is uploaded, this primary is the only way to reach it.
-  for (Backoff backoff(5s); state_ == State::kQuiescing;) {
-    const ReleaseMode mode = release_mode_;
-    const DeletionMode deletion_mode = mode == ReleaseMode::kDeleteRestorably
-                                           ? DeletionMode::kRestorable
-                                           : DeletionMode::kPermanent;
-    const Status released = mode <= ReleaseMode::kSleep
-                                ? snapshots_.ReleaseEpoch(end_lease)
-                                : snapshots_.WriteTombstone(deletion_mode, end_lease);
+  for (Backoff backoff(5s); state_ != State::kClosed; backoff.WaitBeforeRetry()) {
+    const Status released = EndEpoch(end_lease);
     if (released) return true;
     ReportFailure("release", GetName(), released.error());
-    backoff.WaitBeforeRetry();
+    if (released.HasError(ErrorCode::kFenced) && state_ != State::kQuiescing) break;
   }
   return false;
+}
+
+Status Primary::EndEpoch(const std::function<void()>& end_lease) {
+  std::shared_ptr<const Deletion> deletion;
+  {
+    const std::lock_guard lock(mutex_);
+    deletion = pending_deletion_;
+  }
+  is_deleting_ = deletion != nullptr;
+  if (deletion) {
+    Status deleted = snapshots_.WriteTombstone(deletion->mode, deletion->may_delete, end_lease);
+    if (!deleted.HasError(ErrorCode::kPreconditionFailed)) return deleted;
+    is_deleting_ = false;
+    const std::lock_guard lock(mutex_);
+    if (pending_deletion_ == deletion) pending_deletion_.reset();
+  }
+  return snapshots_.ReleaseEpoch(end_lease);
 }
 
 bool Primary::TryRetainClaim(const std::function<void()>& end_lease) {

@@ -48,7 +48,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   };
 
   // Each overrides those before it.
-  enum class ReleaseMode : uint8_t { kRetainClaim, kSleep, kDeleteRestorably, kDeletePermanently };
+  enum class ReleaseMode : uint8_t { kRetainClaim, kSleep };
 
   // `pages` holds every commit of the epochs up to that of `manifest`. `read_time` is when the GET
   // of `manifest` was sent, or nothing if it comes from the manifest cache (C7). With
@@ -75,6 +75,9 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // Lets running transactions finish for a while, then ends the epoch (C3), in the background.
   // With kRetainClaim the epoch continues, if the node has room for its claim (C9).
   void StartRelease(ReleaseMode mode);
+  // The same with a tombstone, if `may_delete` accepts the manifest that this replaces (D5). It
+  // takes the place of an earlier deletion.
+  void StartDeletion(DeletionMode mode, ManifestPredicate may_delete);
   // Delays new activities, and starts a release if the existing ones end by `deadline`. So it rolls
   // back no transaction. It gives up earlier if no activity ends, or nothing commits, during one
   // `stall_timeout`. Returns whether it started the release. Calls must not overlap.
@@ -97,9 +100,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
 
   StreamId GetStreamId() const { return stream_->GetId(); }
   State GetState() const { return state_; }
-  bool IsClosedForDeletion() const {
-    return release_mode_ > ReleaseMode::kSleep && state_ == State::kClosed;
-  }
+  bool IsClosedForDeletion() const { return is_deleting_ && state_ == State::kClosed; }
   TimePoint GetWakeTime() const { return wake_time_; }
   Status WaitForState(State state, TimePoint deadline);
   // Keeps `resource` until the result is destroyed or the claim ends. The destructor of `resource`
@@ -198,6 +199,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // Returns whether the release was confirmed.
   bool RunRelease();
   void CloseIfFenced(const Status& status);
+  // One attempt at the pending deletion, or else at a release.
+  Status EndEpoch(const std::function<void()>& end_lease);
   bool TryRetainClaim(const std::function<void()>& end_lease);
 
   const std::shared_ptr<StreamWriter> stream_;
@@ -228,6 +231,13 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   std::atomic<bool> is_release_started_ = false;
   // Written under `mutex_`.
   std::atomic<ReleaseMode> release_mode_ = ReleaseMode::kRetainClaim;
+  // Whether the last call of EndEpoch() has tried a deletion, and not found it refused.
+  std::atomic<bool> is_deleting_ = false;
+  struct Deletion {
+    DeletionMode mode = DeletionMode::kRestorable;
+    ManifestPredicate may_delete;
+  };
+  std::shared_ptr<const Deletion> pending_deletion_ ABSL_GUARDED_BY(mutex_);
 
   std::mutex mutex_;
   ConditionVariable changed_;

@@ -222,7 +222,8 @@ Result<RetainedClaim> SnapshotWriter::SuspendEpoch(const std::function<void()>& 
                        usage_checkpoint_time_};
 }
 
-Status SnapshotWriter::WriteTombstone(DeletionMode mode, const std::function<void()>& end_lease) {
+Status SnapshotWriter::WriteTombstone(DeletionMode mode, const ManifestPredicate& may_delete,
+                                      const std::function<void()>& end_lease) {
   const std::lock_guard lock(mutex_);
   // M3: a permanent tombstone keeps the snapshot's storage id too.
   StoredSnapshot snapshot = stored_.manifest.snapshot;
@@ -231,10 +232,11 @@ Status SnapshotWriter::WriteTombstone(DeletionMode mode, const std::function<voi
     ASSIGN_OR_RETURN(snapshot, database_.GetPages().UploadTail(epoch_, context));
   }
   end_lease();
-  return UpdateManifestLocked([&](Manifest& manifest) {
+  const auto delete_database = [&](Manifest& manifest) {
     manifest.snapshot = snapshot;
     ConvertToTombstone(manifest, mode, node_.clock);
-  });
+  };
+  return UpdateManifestLocked(delete_database, may_delete);
 }
 
 void SnapshotWriter::AdoptManifestLocked(VersionedManifest current) {
@@ -270,13 +272,19 @@ Status SnapshotWriter::StoreSnapshotLocked(StoredSnapshot snapshot) {
 
 // Retries until the outcome is known or the stream is sealed. A primary therefore never forgets a
 // record that the manifest still attributes to this node's live stream, which C4 relies on.
-Status SnapshotWriter::UpdateManifestLocked(const std::function<void(Manifest&)>& update) {
+Status SnapshotWriter::UpdateManifestLocked(const std::function<void(Manifest&)>& update,
+                                            const ManifestPredicate& may_update) {
   const auto make_context = [&] {
     return StoreContext{GetTime() + node_.options.request_timeout, StorePriority::kFlush};
   };
   const uint64_t initial_version = stored_.manifest.snapshot.lineage.version;
   bool is_updated = false;
   for (Backoff backoff(2s); IsOwnerLocked() && !stream_.IsStopped(); backoff.WaitBeforeRetry()) {
+    if (may_update && !may_update(stored_.manifest)) {
+      return MakeError(ErrorCode::kPreconditionFailed,
+                       "the conditions of the request no longer hold for database {}",
+                       database_.GetName());
+    }
     VersionedManifest next = stored_;
     UpdateUsage(next.manifest);
     update(next.manifest);

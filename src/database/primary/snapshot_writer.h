@@ -12,6 +12,9 @@
 
 namespace wakedb {
 
+// Whether a compare-and-swap may replace the manifest. It may suspend.
+using ManifestPredicate = std::function<bool(const Manifest&)>;
+
 // Performs every change that a primary makes to its manifest and its set of layers (C1 to C4).
 // Thread-safe. kFenced means that the epoch has ended.
 class SnapshotWriter {
@@ -56,7 +59,10 @@ class SnapshotWriter {
   // Both end the epoch, and need every appended commit to be confirmed. `end_lease` runs before
   // the compare-and-swap is first sent (C3). If it has not run, the epoch continues.
   Status ReleaseEpoch(const std::function<void()>& end_lease);
-  Status WriteTombstone(DeletionMode mode, const std::function<void()>& end_lease);
+  // D5: fails with kPreconditionFailed if `may_delete` refuses a manifest. The epoch then
+  // continues.
+  Status WriteTombstone(DeletionMode mode, const ManifestPredicate& may_delete,
+                        const std::function<void()>& end_lease);
   // C9: the same, but flushes instead, and leaves the epoch to the result. This object then changes
   // the manifest no more. Fails if the settings have changed.
   Result<RetainedClaim> SuspendEpoch(const std::function<void()>& end_lease);
@@ -72,7 +78,8 @@ class SnapshotWriter {
   Status FlushTailLocked();
   Status RunCompaction(Result<Compaction> (PageStore::*upload)(Epoch, ReadContext&));
   Status StoreSnapshotLocked(StoredSnapshot snapshot);
-  Status UpdateManifestLocked(const std::function<void(Manifest&)>& update);
+  Status UpdateManifestLocked(const std::function<void(Manifest&)>& update,
+                              const ManifestPredicate& may_update = nullptr);
   // Also postpones the next checkpoint. Returns whether `manifest` changed.
   bool UpdateUsage(Manifest& manifest);
   ReadContext MakeFlushContext() const;

@@ -6,6 +6,7 @@
 
 #include "database/backup/backup_collection.h"
 #include "database/collection/layer_collection.h"
+#include "database/common/manifest_conditions.h"
 #include "database/common/retry.h"
 #include "database/purge/fork_separation.h"
 #include "database/purge/purge_targets.h"
@@ -35,9 +36,9 @@ void AddLocation(PurgeTask& task, const StorageLocation& location) {
 }  // namespace
 
 Result<std::vector<Job>> PurgeService::PurgeDatabases(const std::string& name,
-                                                      std::optional<DatabaseId> database_id,
-                                                      std::span<const Manifest> just_deleted,
-                                                      const std::stop_token& stop_token) {
+                                                      const RequestConditions& conditions,
+                                                      std::span<const Manifest> just_deleted) {
+  const std::optional<DatabaseId>& database_id = conditions.database_id;
   StoreContext context = MakePassContext();
   context.fails_if_unreachable = true;
   // An entry stays until its pass has succeeded, because the next search may not find it again.
@@ -66,12 +67,13 @@ Result<std::vector<Job>> PurgeService::PurgeDatabases(const std::string& name,
     RETURN_IF_ERROR(catalog_.FinishPendingChange(name, context));
     ASSIGN_OR_RETURN(const auto targets,
                      FindPurgeTargets(node_.stores, name, database_id, context));
-    RETURN_IF_ERROR(CheckNotCancelled(stop_token));
+    for (const PurgeTarget& target : targets)
+      RETURN_IF_ERROR(CheckMayPurge(target, conditions, context));
     for (const PurgeTarget& target : targets) pending.emplace(target.database_id, target);
     return purge_pending();
   };
-  Status status =
-      RetryUntilDeadline(context.deadline, ErrorCode::kOutcomeUnknown, purge_all, stop_token);
+  Status status = RetryUntilDeadline(context.deadline, ErrorCode::kOutcomeUnknown, purge_all,
+                                     conditions.stop_token);
   if (status.HasError(ErrorCode::kOutcomeUnknown) && pending.empty())
     status.error().code = ErrorCode::kUnavailable;
   RETURN_IF_ERROR(status);
@@ -84,6 +86,20 @@ Result<std::vector<Job>> PurgeService::PurgeDatabases(const std::string& name,
     if (job) jobs.push_back(*std::move(job));
   }
   return jobs;
+}
+
+Status PurgeService::CheckMayPurge(const PurgeTarget& target, const RequestConditions& conditions,
+                                   const StoreContext& context) {
+  if (conditions.selector) {
+    ASSIGN_OR_RETURN(
+        const std::optional<Manifest> deleted,
+        ReadDeletedManifest(node_.stores.GetStore(target.home_region),
+                            MakeDeletedManifestPath(target.name, target.storage_id), context));
+    // A permanent deletion has taken effect with its tombstone.
+    if (!deleted) return {};
+    RETURN_IF_ERROR(CheckSelector(target.name, *deleted, conditions));
+  }
+  return jobs_.CheckRequestIsActive(conditions);
 }
 
 Status PurgeService::ResumePurge(ObjectStore& store, const std::string& name,
@@ -114,6 +130,21 @@ Status PurgeService::PrepareCollection(ObjectStore& store, const DatabaseRecord&
   if (relocation && !*relocation) return {};
   RETURN_IF_ERROR(
       CreatePurgeJob({MakePurgeTarget(name, *deleted), /*is_requested=*/false}, context));
+  return {};
+}
+
+Status PurgeService::CollectDeletedManifest(const CollectionContext& context,
+                                            const std::string& path) {
+  if (!StoresJobs()) return {};
+  ASSIGN_OR_RETURN(const auto deleted, ReadDeletedManifest(context.store, path, context.request));
+  if (!deleted || !context.HasElapsed(deleted->GetDeletionTime(),
+                                      GetRetentionPeriod(context.options, deleted->policy) +
+                                          context.options.grace_period))
+    return {};
+  const size_t name_offset = kDeletedManifestPrefix.size();
+  const std::string name = path.substr(name_offset, path.rfind('/') - name_offset);
+  RETURN_IF_ERROR(
+      CreatePurgeJob({MakePurgeTarget(name, *deleted), /*is_requested=*/false}, context.request));
   return {};
 }
 

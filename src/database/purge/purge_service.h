@@ -1,5 +1,7 @@
 #pragma once
 
+#include "database/collection/collection_context.h"
+#include "database/jobs/job_monitor.h"
 #include "database/jobs/job_store.h"
 #include "database/purge/purge_pass.h"
 #include "storage/database_record.h"
@@ -10,16 +12,15 @@ namespace wakedb {
 // a purge makes only its first pass. Thread-safe.
 class PurgeService {
  public:
-  PurgeService(const NodeContext& node, Catalog& catalog, OwnerControl& control)
-      : node_(node), catalog_(catalog), control_(control) {}
+  PurgeService(const NodeContext& node, Catalog& catalog, OwnerControl& control, JobMonitor& jobs)
+      : node_(node), catalog_(catalog), control_(control), jobs_(jobs) {}
 
-  // Makes the first pass over `just_deleted`, and over `database_id` or else every database that
-  // was deleted under `name`. Returns their jobs, or kNotFound if there is no such database. It
-  // adds no database if `stop_token` is stopped when it has found them.
+  // Makes the first pass over `just_deleted`, and over the `database_id` of `conditions` or else
+  // every database that was deleted under `name`. Returns their jobs, or kNotFound if there is no
+  // such database. It checks `conditions` for the databases that it has found.
   Result<std::vector<Job>> PurgeDatabases(const std::string& name,
-                                          std::optional<DatabaseId> database_id,
-                                          std::span<const Manifest> just_deleted,
-                                          const std::stop_token& stop_token);
+                                          const RequestConditions& conditions,
+                                          std::span<const Manifest> just_deleted);
 
   // P2, for a purge hint that a collector has found in `store`.
   Status ResumePurge(ObjectStore& store, const std::string& name, StorageId storage_id);
@@ -28,11 +29,17 @@ class PurgeService {
   // records or to its objects in other buckets.
   Status PrepareCollection(ObjectStore& store, const DatabaseRecord& record);
 
+  // For a deleted manifest in a bucket that no node collects. Starts the database's purge once its
+  // retention period has ended.
+  Status CollectDeletedManifest(const CollectionContext& context, const std::string& path);
+
   // The JobStep of a purge.
   Status RunJobStep(StoredJob& stored, WallTime now);
 
  private:
   bool StoresJobs() const { return node_.GetFormatLevel() >= FormatLevel::kV4; }
+  Status CheckMayPurge(const PurgeTarget& target, const RequestConditions& conditions,
+                       const StoreContext& context);
   Result<StoredJob> CreatePurgeJob(const PurgeTask& task, const StoreContext& context);
   Result<std::optional<Job>> RunFirstPass(const PurgeTarget& target, const StoreContext& context);
   // P6. Returns whether a layer of the job's storage ids remains.
@@ -43,6 +50,7 @@ class PurgeService {
   const NodeContext& node_;
   Catalog& catalog_;
   OwnerControl& control_;
+  JobMonitor& jobs_;
 };
 
 }  // namespace wakedb

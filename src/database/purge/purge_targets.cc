@@ -104,7 +104,10 @@ class TargetSearch {
 
  private:
   enum class Evidence : uint8_t {
-    // The database has been live, or its creation was cancelled. It may be live now.
+    // Its first storage id has the phase kDeleted. Its creation may have been cancelled before the
+    // name had a catalog entry, or else kPastExistence holds.
+    kCreationRecord,
+    // The database has been live. It may be live now.
     kPastExistence,
     kTombstone,
     kDeletedManifest,
@@ -112,7 +115,7 @@ class TargetSearch {
 
   struct Candidate {
     PurgeTarget target;
-    Evidence evidence = Evidence::kPastExistence;
+    Evidence evidence = Evidence::kCreationRecord;
   };
 
   bool IsComplete() const { return database_id_ && !candidates_.empty(); }
@@ -186,7 +189,8 @@ class TargetSearch {
     ASSIGN_OR_RETURN(const bool is_candidate,
                      relocation ? Result<bool>(relocation->name == name_)
                                 : MayBeDeletedUnderName(store, name_, target.storage_id, context_));
-    if (is_candidate) AddCandidate(target, Evidence::kPastExistence);
+    if (is_candidate)
+      AddCandidate(target, relocation ? Evidence::kPastExistence : Evidence::kCreationRecord);
     return {};
   }
 
@@ -205,22 +209,40 @@ class TargetSearch {
         RETURN_IF_ERROR(state);
       }
       if (state->phase == DatabasePhase::kDeleted)
-        AddCandidate({name_, GetUnrelocatedDatabaseId(id), id, region}, Evidence::kPastExistence);
+        AddCandidate({name_, GetUnrelocatedDatabaseId(id), id, region}, Evidence::kCreationRecord);
     }
     return {};
   }
 
+  // P1, after the evidence was read.
+  Result<bool> IsLive(const Candidate& candidate) {
+    const PurgeTarget& target = candidate.target;
+    if (candidate.evidence == Evidence::kCreationRecord) {
+      ASSIGN_OR_RETURN(const CatalogEntry entry, ReadCatalogEntry(stores_, name_, context_));
+      // The entry may instead be lost. A database that has left its first storage id and is not
+      // deleted has a relocation record (M5).
+      if (entry.home == nullptr) {
+        ASSIGN_OR_RETURN(const auto relocation,
+                         ReadRelocationRecord(stores_.GetStore(target.home_region),
+                                              target.database_id, context_));
+        if (!relocation) return false;
+      }
+    }
+    ASSIGN_OR_RETURN(const Manifest home, ReadHomeManifest(stores_, name_, context_));
+    return !home.is_tombstone && home.database_id == target.database_id;
+  }
+
   Result<std::vector<PurgeTarget>> SelectTargets() {
     std::vector<PurgeTarget> targets;
-    for (const auto& [target, evidence] : candidates_ | std::views::values) {
+    for (const Candidate& candidate : candidates_ | std::views::values) {
+      const auto& [target, evidence] = candidate;
       if (evidence != Evidence::kDeletedManifest) {
         ASSIGN_OR_RETURN(const bool has_objects, HasUnretiredStorageId(stores_, target, context_));
         if (!has_objects) continue;
       }
-      if (evidence == Evidence::kPastExistence) {
-        // P1: after the evidence was read.
-        ASSIGN_OR_RETURN(const Manifest home, ReadHomeManifest(stores_, name_, context_));
-        if (!home.is_tombstone && home.database_id == target.database_id) continue;
+      if (evidence <= Evidence::kPastExistence) {
+        ASSIGN_OR_RETURN(const bool is_live, IsLive(candidate));
+        if (is_live) continue;
       }
       targets.push_back(target);
     }

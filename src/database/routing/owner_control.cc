@@ -1,12 +1,15 @@
 #include "database/routing/owner_control.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <set>
 
 #include "cluster/heartbeat_reader.h"
 #include "database/caching/cache_service.h"
+#include "database/common/manifest_conditions.h"
 #include "database/common/retry.h"
+#include "database/jobs/job_monitor.h"
 #include "database/revocation_clock.h"
 #include "log/record_erasure.h"
 #include "log/stream_objects.h"
@@ -51,23 +54,16 @@ struct OwnerControl::Request {
   // For kDropCache.
   std::optional<RevocationNotice> notice;
   bool includes_disks = false;
-  // For a deletion: RequestConditions::expiry_time.
+  // For a deletion: the fields of RequestConditions.
   std::optional<WallTime> expiry_time;
+  std::optional<DatabaseSelector> selector;
+  std::optional<JobId> job_id;
 
   WAKEDB_FIELDS(operation, database_name, database_id)
   WAKEDB_FIELDS_V3(observed_epoch, notice)
   WAKEDB_FIELDS_V4(includes_disks, expiry_time)
+  WAKEDB_FIELDS_V5(selector, job_id)
 };
-
-Status CheckMayDelete(const std::string& name, const DatabasePolicy& policy,
-                      std::optional<WallTime> expiry_time) {
-  if (policy.has_delete_protection) {
-    return MakeError(ErrorCode::kAlreadyExists,
-                     "database {} has delete_protection: set that to false first", name);
-  }
-  if (!expiry_time || (policy.expiry_time && policy.expiry_time <= expiry_time)) return {};
-  return MakeError(ErrorCode::kInvalidArgument, "database {} has not expired", name);
-}
 
 Result<VersionedManifest> OwnerControl::FlushDatabase(const std::string& name, TimePoint deadline) {
   return RetryUntilDeadline(deadline, ErrorCode::kUnavailable, [&]() -> Result<VersionedManifest> {
@@ -111,7 +107,11 @@ void OwnerControl::ReleaseClaimingPrimary(const std::string& name, const Manifes
 
 Status OwnerControl::DeleteDatabase(const std::string& name, Manifest& latest, DeletionMode mode,
                                     TimePoint deadline, const RequestConditions& conditions) {
-  const std::stop_token& stop_token = conditions.stop_token;
+  const bool is_permanent = mode == DeletionMode::kPermanent;
+  // The next attempt sees the tombstone, if there is one.
+  const auto unconfirmed =
+      MakeError(ErrorCode::kUnavailable, "the deletion of database {} is unconfirmed", name);
+  bool may_be_pending_on_owner = false;
   const auto delete_database = [&]() -> Status {
     Result<VersionedManifest> stored = catalog_.FindManifest(name, MakeLookupContext(deadline));
     if (stored.HasError(ErrorCode::kNotFound)) return {};
@@ -119,35 +119,43 @@ Status OwnerControl::DeleteDatabase(const std::string& name, Manifest& latest, D
     Manifest& manifest = stored->manifest;
     if (manifest.database_id != latest.database_id) return {};
     latest = manifest;
-    RETURN_IF_ERROR(CheckMayDelete(name, manifest.policy, conditions.expiry_time));
-    // After the read, so that the caller was still waiting while the manifest was current.
-    RETURN_IF_ERROR(CheckNotCancelled(stop_token));
-    if (manifest.owner) {
-      // A permanent deletion needs no log tail, so a database that cannot be recovered can go.
-      const bool is_permanent = mode == DeletionMode::kPermanent;
-      ASSIGN_OR_RETURN(const bool is_fenced,
-                       is_permanent ? resolver_.FenceFailedOwner(*manifest.owner, deadline)
-                                    : Result<bool>(false));
-      if (!is_fenced) {
-        Status sent = SendToOwner(name, manifest,
-                                  is_permanent ? ControlOperation::kDeletePermanently
-                                               : ControlOperation::kDeleteRestorably,
-                                  deadline, conditions);
-        if (sent.HasError(ErrorCode::kCorrupt))
-          sent.error().message += " (a deletion with purge does not read the database)";
-        // An earlier attempt can have deleted the database since the manifest was read.
-        if (!sent.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(sent);
-        // The next attempt sees the tombstone.
-        return MakeError(ErrorCode::kUnavailable, "the deletion of database {} is unconfirmed",
-                         name);
-      }
+    if (Status allowed = CheckMayDelete(name, manifest, conditions); !allowed) {
+      if (!may_be_pending_on_owner || !manifest.owner) return allowed;
+      // D5: the settings can change again before the owner's compare-and-swap.
+      const auto released = ReleaseDatabase(name, manifest, deadline);
+      if (!released.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(released);
+      may_be_pending_on_owner = false;
+      return unconfirmed;
+    }
+    RETURN_IF_ERROR(CheckNotCancelled(conditions.stop_token));
+    bool needs_owner = manifest.owner.has_value();
+    // A permanent deletion needs no log tail, so a database that cannot be recovered can go.
+    if (needs_owner && is_permanent) {
+      ASSIGN_OR_RETURN(const bool is_fenced, resolver_.FenceFailedOwner(*manifest.owner, deadline));
+      needs_owner = !is_fenced;
+    }
+    // J4: after the read and the fence, so that the request was active while this state was
+    // current.
+    RETURN_IF_ERROR(jobs_.CheckRequestIsActive(conditions));
+    if (needs_owner) {
+      Status sent = SendToOwner(
+          name, manifest,
+          is_permanent ? ControlOperation::kDeletePermanently : ControlOperation::kDeleteRestorably,
+          deadline, conditions);
+      may_be_pending_on_owner |= !sent;
+      if (sent.HasError(ErrorCode::kCorrupt))
+        sent.error().message += " (a deletion with purge does not read the database)";
+      // An earlier attempt can have deleted the database since the manifest was read.
+      if (!sent.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(sent);
+      return unconfirmed;
     }
     ConvertToTombstone(manifest, mode, node_.clock);
     RETURN_IF_ERROR(
         SwapManifest(node_.stores.GetStore(manifest.home_region), name, *stored, {deadline}));
     return {};
   };
-  return RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, delete_database, stop_token);
+  return RetryUntilDeadline(deadline, ErrorCode::kOutcomeUnknown, delete_database,
+                            conditions.stop_token);
 }
 
 bool OwnerControl::WaitForPendingClaim(const std::string& name, const Manifest& manifest) {
@@ -435,6 +443,8 @@ Status OwnerControl::SendToOwner(const std::string& name, const Manifest& manife
   ASSIGN_OR_RETURN(const NodeRef target, FindPrimaryNode(node_, name, manifest, deadline));
   Request request{operation, name, manifest.database_id, manifest.epoch};
   request.expiry_time = conditions.expiry_time;
+  request.selector = conditions.selector;
+  request.job_id = conditions.job_id;
   RETURN_IF_ERROR(SendRequest(*target, request, deadline, conditions.stop_token));
   return {};
 }
@@ -545,24 +555,40 @@ Status OwnerControl::ControlPrimary(const Request& request, const std::stop_toke
   RETURN_IF_ERROR(primary->CheckObservedEpoch(request.observed_epoch));
   if (request.operation == ControlOperation::kCompactAndSleep)
     RETURN_IF_ERROR(primary->FinishOverdueCompaction(deadline));
-  Primary::ReleaseMode mode = Primary::ReleaseMode::kSleep;
-  if (request.operation == ControlOperation::kDeleteRestorably) {
-    // A tail that cannot be flushed fails the request, instead of leaving the release in a loop.
-    if (primary->GetState() <= Primary::State::kActive) RETURN_IF_ERROR(primary->FlushTail());
-    mode = Primary::ReleaseMode::kDeleteRestorably;
-  } else if (request.operation == ControlOperation::kDeletePermanently) {
-    mode = Primary::ReleaseMode::kDeletePermanently;
-  }
-  if (mode != Primary::ReleaseMode::kSleep) {
-    // The settings may have changed since the caller read them.
-    RETURN_IF_ERROR(CheckMayDelete(primary->GetName(), primary->GetPolicy(), request.expiry_time));
-    // This node dates the tombstone, and so the revocation.
-    RETURN_IF_ERROR(SynchronizeRevocationClock(node_, deadline));
+  if (request.operation == ControlOperation::kDeleteRestorably ||
+      request.operation == ControlOperation::kDeletePermanently) {
+    return DeletePrimary(*primary, request, stop_token, deadline);
   }
   RETURN_IF_ERROR(CheckNotCancelled(stop_token));
-  primary->StartRelease(mode);
+  primary->StartRelease(Primary::ReleaseMode::kSleep);
   RETURN_IF_ERROR(primary->WaitForState(Primary::State::kClosed, deadline));
   primary->WaitForWakePacks(deadline);
+  return {};
+}
+
+Status OwnerControl::DeletePrimary(Primary& primary, const Request& request,
+                                   const std::stop_token& stop_token, TimePoint deadline) {
+  const bool is_restorable = request.operation == ControlOperation::kDeleteRestorably;
+  // A tail that cannot be flushed fails the request, instead of leaving the release in a loop.
+  if (is_restorable && primary.GetState() <= Primary::State::kActive)
+    RETURN_IF_ERROR(primary.FlushTail());
+  // This node dates the tombstone, and so the revocation.
+  RETURN_IF_ERROR(SynchronizeRevocationClock(node_, deadline));
+  RETURN_IF_ERROR(CheckNotCancelled(stop_token));
+  // The release can outlast this call, but its deletion must not.
+  const std::stop_source call;
+  const auto end_call = [&] { call.request_stop(); };
+  const std::stop_callback forward_stop(stop_token, end_call);
+  const absl::Cleanup stop_on_return = end_call;
+  const RequestConditions conditions{call.get_token(), request.database_id, request.expiry_time,
+                                     request.selector, request.job_id};
+  primary.StartDeletion(is_restorable ? DeletionMode::kRestorable : DeletionMode::kPermanent,
+                        [this, name = request.database_name, conditions](const Manifest& manifest) {
+                          return CheckMayDelete(name, manifest, conditions) &&
+                                 jobs_.CheckRequestIsActive(conditions);
+                        });
+  RETURN_IF_ERROR(primary.WaitForState(Primary::State::kClosed, deadline));
+  primary.WaitForWakePacks(deadline);
   return {};
 }
 

@@ -7,6 +7,7 @@
 namespace wakedb {
 
 class CacheService;
+class JobMonitor;
 
 // The values travel between nodes (PeerMethod::kControlDatabase).
 enum class ControlOperation : uint8_t {
@@ -39,16 +40,12 @@ struct OwnerStatus {
   WAKEDB_FIELDS_V4(backup)
 };
 
-// Fails if `policy` has delete protection, or has not expired by `expiry_time` if that is set.
-Status CheckMayDelete(const std::string& name, const DatabasePolicy& policy,
-                      std::optional<WallTime> expiry_time);
-
 // Carries administrative operations to the node that must perform them. Thread-safe.
 class OwnerControl {
  public:
   OwnerControl(const NodeContext& node, Catalog& catalog, PrimaryManager& primaries,
                PrimaryResolver& resolver, ReplicaManager& replicas, QueryRouter& router,
-               RevocationTracker& revocations, CacheService& caches)
+               RevocationTracker& revocations, CacheService& caches, JobMonitor& jobs)
       : node_(node),
         catalog_(catalog),
         primaries_(primaries),
@@ -56,7 +53,8 @@ class OwnerControl {
         replicas_(replicas),
         router_(router),
         revocations_(revocations),
-        caches_(caches) {}
+        caches_(caches),
+        jobs_(jobs) {}
 
   // Returns a manifest whose snapshot has every write acknowledged before the call. Like the next
   // two functions, it has the database taken over if its owner has failed.
@@ -65,8 +63,8 @@ class OwnerControl {
   // compaction precedes that.
   Result<VersionedManifest> ReleaseDatabase(const std::string& name, const Manifest& manifest,
                                             TimePoint deadline, bool may_compact = false);
-  // Deletes the database of `latest`, and sets that to the last live manifest that it reads. Starts
-  // no attempt once the stop token of `conditions` is stopped.
+  // Deletes the database of `latest`, and sets that to the last live manifest that it reads. After
+  // an error other than kOutcomeUnknown, no attempt can still take effect (D5).
   Status DeleteDatabase(const std::string& name, Manifest& latest, DeletionMode mode,
                         TimePoint deadline, const RequestConditions& conditions);
 
@@ -135,6 +133,10 @@ class OwnerControl {
   Result<bool> FenceUnlistedStream(ObjectStore& store, StreamId stream_id,
                                    std::span<const NodeStatus> nodes, TimePoint deadline);
   Status ControlPrimary(const Request& request, const std::stop_token& stop_token);
+  // Returns once `primary` has closed, either with a tombstone or, if the request's conditions do
+  // not hold, with a release.
+  Status DeletePrimary(Primary& primary, const Request& request, const std::stop_token& stop_token,
+                       TimePoint deadline);
 
   const NodeContext& node_;
   Catalog& catalog_;
@@ -144,6 +146,7 @@ class OwnerControl {
   QueryRouter& router_;
   RevocationTracker& revocations_;
   CacheService& caches_;
+  JobMonitor& jobs_;
 };
 
 }  // namespace wakedb
