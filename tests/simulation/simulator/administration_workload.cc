@@ -260,7 +260,12 @@ void CheckPurgeJobs(Workload& workload) {
     const auto get_time = [](DatabaseService&) { return GetWallTime(); };
     earliest_time = std::min(earliest_time, workload.cluster.CallService(node_id, get_time));
   }
-  const auto is_overdue = [&](const Job& job) { return job.due_time < earliest_time + 1min; };
+  const auto is_overdue = [&](const Job& job) {
+    // It ends with the jobs of its databases, which are checked themselves.
+    const auto* const fleet = std::get_if<FleetTask>(&job.task);
+    if (fleet != nullptr && fleet->position.phase == FleetPhase::kWaitingForPurges) return false;
+    return job.due_time < earliest_time + 1min;
+  };
   for (const TimePoint deadline = GetTime() + kJobTimeout;; SleepFor(1s)) {
     const std::vector<Job> jobs = list_jobs();
     const auto job = std::ranges::find_if(jobs, is_overdue);
@@ -272,6 +277,7 @@ void CheckPurgeJobs(Workload& workload) {
   for (const ObjectInfo& object : list_paths(*stores.default_store, "jobs/")) {
     const JobId id = *JobId::ParseHex(object.key.substr(object.key.find('/') + 1));
     const Job job = ReadJob(stores, id, {kNoDeadline})->job;
+    if (!std::holds_alternative<PurgeTask>(job.task)) continue;
     ++workload.event_counts["finished_purge_job"];
     if (workload.options.has_cache_store) CheckCacheStoresArePurged(workload, id);
     for (const std::string& node_id : workload.cluster.ListNodeIds()) {

@@ -6,6 +6,7 @@
 #include "tests/simulation/simulator/backup_workload.h"
 #include "tests/simulation/simulator/driver_workload.h"
 #include "tests/simulation/simulator/fault_injector.h"
+#include "tests/simulation/simulator/fleet_workload.h"
 #include "tests/simulation/simulator/hrana_frontend.h"
 #include "tests/simulation/simulator/random_choice.h"
 #include "tests/simulation/simulator/restore_workload.h"
@@ -154,6 +155,7 @@ void RunPhases(Workload& workload, TransactionWorkload* transactions, const Faul
     });
   });
   tasks.SpawnTask([&] { RunAdministrators(workload, schedule); });
+  if (workload.runs_fleet_jobs) tasks.SpawnTask([&] { RunFleetWorkload(workload, schedule); });
   if (workload.options.has_backup_store && !workload.transient_names.empty()) {
     tasks.SpawnTask([&] {
       RunClients(workload, schedule, 700ms, [&](const std::string& node_id) {
@@ -202,6 +204,7 @@ SeedOutcome RunScenario(Simulation& simulation, uint64_t seed, ClientDefect clie
                     MakeInitialFile(options.database.default_page_size, DrawOneIn(3)),
                     {"first", "second", "third"}};
   workload.client_defect = client_defect;
+  workload.runs_fleet_jobs = seed % kFleetSeedStep == 7;
   workload.permanent_names.resize(DrawValue({1, 2, 3}));
   if (DrawOneIn(2)) workload.transient_names = {"transient-a", "transient-b"};
   for (const std::string& name : workload.permanent_names)

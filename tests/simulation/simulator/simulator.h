@@ -20,6 +20,9 @@ inline constexpr uint64_t kDriverSeedStep = 4;
 // The seeds 3, 3 + kTransactionSeedStep, ... also run a TransactionWorkload.
 inline constexpr uint64_t kTransactionSeedStep = 8;
 
+// The seeds 7, 7 + kFleetSeedStep, ... also run RunFleetWorkload().
+inline constexpr uint64_t kFleetSeedStep = 8;
+
 // Runs a cluster under the settings, workload and faults that `seed` selects. It leaks what the
 // cluster's fibers own. `prints_log` prints the nodes' and clients' log with simulated times.
 SeedOutcome SimulateSeed(uint64_t seed, bool prints_log = false,

@@ -33,6 +33,7 @@ struct Workload {
   TimePoint end_time;
 
   ClientDefect client_defect = ClientDefect::kNone;
+  bool runs_fleet_jobs = false;
 
   PromiseChecker checker;
   EventCounts event_counts;
@@ -74,7 +75,7 @@ Status RunFork(Workload& workload, const std::string& node_id, const std::string
 Status RunRelocationCheck(Workload& workload, const std::string& node_id,
                           const std::string& database_name);
 
-// Once the faults have ended, every purge job must advance until it ends or waits for a long grace
+// Once the faults have ended, every job must advance until it ends or waits for a long grace
 // period. One that has ended must have purged each of its storage ids.
 void CheckPurgeJobs(Workload& workload);
 
