@@ -94,6 +94,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Erasing an export's free space](export-free-space.md)
 - [The purge as a stored job](purge-jobs.md)
 - [Jobs on many databases](fleet-jobs.md)
+- [Conditions of destructive actions](action-conditions.md)
 - [Settings of a database](database-settings.md)
 - [The index for listings](listing-index.md)
 - [Credentials that expire](aws-credentials.md)

@@ -61,5 +61,5 @@ and bulk requests (1.97, 3.57, 1.64 s) nearly all. Neither was reliably faster, 
 
 ## Limits
 
-- A worker that resumes from a pause finishes the actions that it had started. For a `patch`, that can repeat the change after an operator has reverted it.
-- The random simulation starts no such job. `fleet_job_test.cc` kills the node at every write of each kind, pauses a worker, and loses a commit's response.
+- A worker that resumed from a pause repeated a `patch` after an operator had reverted it, and the random simulation started no job. [Both are fixed](action-conditions.md).
+- `fleet_job_test.cc` kills the node at every write of each kind, pauses a worker, and loses a commit's response.

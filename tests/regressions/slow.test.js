@@ -19,23 +19,11 @@ const intermittentBugIds = [
   "fleet-502",
   "fleet-503",
   "fleet-504",
-  "fleet-505",
   "fleet-506",
   "fleet-508",
-  "fleet-509",
-  "fleet-512",
   "fleet-513",
-  "fleet-516",
   "fleet-518",
-  "fleet-519",
-  "fleet-520",
-<<<<<<< HEAD
-  "lead-501",
-=======
-  "lead-502",
->>>>>>> a181e892 (Trust a retained claim only while the manifest shows it)
   "lead-505",
-  "lead-509",
   "lead-510",
   "ops-112",
   "record-502",

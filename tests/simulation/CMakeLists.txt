@@ -13,8 +13,8 @@ endif()
 target_link_libraries(simulate PRIVATE simulator_main)
 
 # Builds the simulation with one substitution in src/database/`file`. The test passes if a seed of
-# the transaction workload then reports `violation`.
-function(add_transaction_bug name violation file original replacement)
+# the workload that `first_seed` selects then reports `violation`.
+function(add_workload_bug first_seed name violation file original replacement)
   plant_bug(${name}.cc database/${file} "${original}" "${replacement}")
   set(target simulate_with_${name})
   add_executable(${target} ${name}.cc)
@@ -22,8 +22,12 @@ function(add_transaction_bug name violation file original replacement)
   target_link_options(${target} PRIVATE LINKER:--strip-debug)
   set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   add_test(NAME simulation.detects_${name}
-    COMMAND ${target} --first-seed 3 --seed-step 8 --seed-count 200 --max-failures 5)
+    COMMAND ${target} --first-seed ${first_seed} --seed-step 8 --seed-count 200 --max-failures 5)
   set_tests_properties(simulation.detects_${name} PROPERTIES PASS_REGULAR_EXPRESSION ${violation})
+endfunction()
+
+function(add_transaction_bug name violation file original replacement)
+  add_workload_bug(3 ${name} "${violation}" ${file} "${original}" "${replacement}")
 endfunction()
 
 add_wakedb_test(simulation wakedb_simulator)
@@ -44,6 +48,8 @@ if(NOT WAKEDB_SANITIZE)
     "std::move(snapshot)" "primary_.GetPages().GetHeadSnapshot()")
   add_transaction_bug(no_replay_comparison "not serializable" primary/transaction_upgrade.cc
     "!is_equivalent" "false && is_equivalent")
+  add_workload_bug(7 unchecked_selector "outdated condition" common/manifest_conditions.cc
+    "!selector ||" "true ||")
   # The seed that found core-19.
   add_test(NAME simulation.ReadAfterUndeletion COMMAND simulate --first-seed 82038332)
   # The seeds that found core-51 and core-52.
