@@ -480,6 +480,19 @@ TEST(Backup, RetentionEndsHistoryAndDeletedBackupsButNotThoseOfALostBucket) {
   });
 }
 
+TEST(Backup, CollectsTheLayersThatTheLastCommitBeforeASleepHasDropped) {
+  RunWithBackups(MakeCollectingOptions(), [](BackupFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    ASSERT_OK(fixture.ReplaceAllLayers("db"));
+    // The backup copies the last snapshot before the release raises its floor.
+    SleepFor(5s);
+    ASSERT_OK(fixture.SleepDatabase("db"));
+    WaitForCollection();
+    EXPECT_EQ(fixture.ListBackupPaths("layers/").size(),
+              fixture.GetManifest("db").snapshot.layers.size());
+  });
+}
+
 TEST(Backup, SettingsEraseAndRestartIt) {
   TestClusterOptions options = MakeCollectingOptions();
   options.regions = {"us", "eu"};

@@ -114,6 +114,14 @@ Status CollectActiveBackup(const CollectionContext& context, BackupUpdater& upda
   return UpdateBackup(store, stored, forget_pin, MakeBackupContext());
 }
 
+// G4: a release raises the floor without a new version, so the copy can have an earlier floor.
+void AdoptFloor(const Manifest& manifest, BackupRecord& record) {
+  const SnapshotLineage& current = manifest.snapshot.lineage;
+  SnapshotLineage& copied = record.manifest.snapshot.lineage;
+  if (record.has_snapshot && copied.version == current.version)
+    copied.floor = std::max(copied.floor, current.floor);
+}
+
 Status VisitBackup(const NodeContext& node, BackupUpdater& updater,
                    const ManifestHandler& request_update, const CollectionContext& context,
                    const std::string& component, std::span<const ObjectInfo> /*records*/) {
@@ -127,6 +135,7 @@ Status VisitBackup(const NodeContext& node, BackupUpdater& updater,
       stored = std::move(update->stored);
       if (update->manifest && record.IsActive() && !record.has_snapshot)
         request_update(record.name, *update->manifest);
+      if (update->manifest) AdoptFloor(*update->manifest, stored.record);
     }
   }
   if (!record.erased_storage_ids.empty())
