@@ -27,22 +27,21 @@ void ReportFailure(std::string_view path, const Status& status) {
   spdlog::warn("collection_deferred path={:?} error={:?}", path, status.error().message);
 }
 
-std::vector<ObjectStore*> ListScannedStores(const NodeContext& node, const ObjectScan& scan) {
-  if (scan.scans_backup_store) return {node.options.backup.store.get()};
-  if (!scan.scans_buckets_without_nodes) return {&node.GetLocalStore()};
+std::vector<ObjectStore*> ListBucketsWithoutNodes(const NodeContext& node) {
   std::vector<ObjectStore*> stores = node.stores.GetDistinctStores();
+  std::erase(stores, &node.GetLocalStore());
   for (const NodeStatus& peer : node.membership.ListNodes())
     std::erase(stores, &node.stores.GetStore(peer.node->region));
   return stores;
 }
 
 Status ScanPartition(const NodeContext& node, const ObjectScan& scan, ObjectStore& store,
-                     size_t partition_index) {
+                     const GroupVisitor& visit_group, size_t partition_index) {
   const CollectionOptions& options = node.options.collection;
+  const bool is_cluster_wide = scan.scans_backup_store || &store != &node.GetLocalStore();
   const std::string key_prefix = AddPartitionPrefix(partition_index, scan.path_prefix);
   std::string cursor;
-  while (IsScanAssignedToNode(node, key_prefix,
-                              scan.scans_backup_store || scan.scans_buckets_without_nodes)) {
+  while (IsScanAssignedToNode(node, key_prefix, is_cluster_wide)) {
     SleepFor(options.step_interval);
     ASSIGN_OR_RETURN(auto listing,
                      store.ListObjects(key_prefix, cursor, kListPageSize, MakeStepContext()));
@@ -59,7 +58,7 @@ Status ScanPartition(const NodeContext& node, const ObjectScan& scan, ObjectStor
     for (const auto& [component, objects] : groups) {
       SleepFor(options.step_interval);
       const CollectionContext context{options, store, MakeStepContext(), now};
-      ReportFailure(objects.front().key, scan.visit_group(context, component, objects));
+      ReportFailure(objects.front().key, visit_group(context, component, objects));
     }
     if (!listing.is_truncated) break;
   }
@@ -97,21 +96,26 @@ bool IsScanAssignedToNode(const NodeContext& node, std::string_view key_prefix,
 
 void RunObjectScan(const NodeContext& node, const ObjectScan& scan) {
   const std::string label =
-      fmt::format("{}{}{}", scan.scans_backup_store ? "backup_store:" : "",
-                  scan.scans_buckets_without_nodes ? "without_nodes:" : "", scan.path_prefix);
+      fmt::format("{}{}", scan.scans_backup_store ? "backup_store:" : "", scan.path_prefix);
   auto& pass_seconds =
       RegisterGauge("wakedb_collection_pass_seconds",
                     "Duration of the last garbage collection pass.", {{"prefix", label}});
   // A node that restarts often must not always start with the same partition.
   const size_t first_index = GenerateRandom() % kPartitionCount;
+  const auto scan_bucket = [&](ObjectStore& store, const GroupVisitor& visit_group) {
+    for (size_t offset = 0; offset < kPartitionCount; ++offset) {
+      ReportFailure(scan.path_prefix, ScanPartition(node, scan, store, visit_group,
+                                                    (first_index + offset) % kPartitionCount));
+    }
+  };
   while (true) {
     SleepFor(AddJitter(scan.pass_interval));
     const TimePoint start_time = GetTime();
-    for (ObjectStore* const store : ListScannedStores(node, scan)) {
-      for (size_t offset = 0; offset < kPartitionCount; ++offset) {
-        ReportFailure(scan.path_prefix,
-                      ScanPartition(node, scan, *store, (first_index + offset) % kPartitionCount));
-      }
+    scan_bucket(scan.scans_backup_store ? *node.options.backup.store : node.GetLocalStore(),
+                scan.visit_group);
+    if (scan.visit_group_without_nodes) {
+      for (ObjectStore* const store : ListBucketsWithoutNodes(node))
+        scan_bucket(*store, scan.visit_group_without_nodes);
     }
     pass_seconds.Set(ToSeconds(GetTime() - start_time));
   }

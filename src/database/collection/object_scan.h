@@ -6,19 +6,21 @@
 
 namespace wakedb {
 
+// Handles one group. The keys of `objects` are paths. A failure is retried in the next pass.
+using GroupVisitor =
+    std::function<Status(const CollectionContext& context, const std::string& component,
+                         std::span<const ObjectInfo> objects)>;
+
 struct ObjectScan {
   std::string_view path_prefix;
   // The index of the path component by which adjacent objects are grouped. The prefix is 0.
   size_t component_index = 1;
   Duration pass_interval{};
-  // Handles one group. The keys of `objects` are paths. A failure is retried in the next pass.
-  std::function<Status(const CollectionContext& context, const std::string& component,
-                       std::span<const ObjectInfo> objects)>
-      visit_group;
+  GroupVisitor visit_group;
   // All nodes of the cluster then share the scan.
   bool scans_backup_store = false;
-  // Likewise, for the buckets that no known node has as its own.
-  bool scans_buckets_without_nodes = false;
+  // If set, all nodes also share a scan of each bucket that no known node has as its own.
+  GroupVisitor visit_group_without_nodes;
 };
 
 // In a pin's path.
