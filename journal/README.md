@@ -24,6 +24,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Requests during the outage of one bucket](unreachable-bucket.md)
 - [Failover of a region whose bucket lives](region-failover.md)
 - [Continuous backups](backup.md)
+- [Locating commits in the backup log, and detecting their loss](backup-log.md)
 - [Which backup may be erased, and whose it is](backup-safety.md)
 - [Takeover: scanning, sealing and detecting lost segments](takeover.md)
 - [A takeover at the cost of a wake](takeover-cost.md)

@@ -46,6 +46,6 @@ The kill's position within the second decides the loss, so the metric is the bet
 ## Limits that remain
 
 - A restored database has no backup of its own until all its layers are copied, and that copy reads them from `backup_store` a second time. Sharing them would keep the original's backup for ever.
-- A restore reads the header of every retained segment of its logs. Restores of one node's databases could share those reads.
+- A restore reads the header of every retained segment in [its ranges](backup-log.md). Restores of one node's databases could share those reads.
 - The scan lists the location hints of other regions' databases too: about 13 LISTs a second in each bucket with 400,000 names.
 - All nodes use one `backup_store`, so a database whose `allowed_regions` exclude it has no backup.

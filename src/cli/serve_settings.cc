@@ -37,7 +37,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("cache_store_expiry", storage.cache_store_expiry, "A database that is unused for this long is removed from cache_store."),
     BindSetting("backup_store", config.backup_store_url, "s3://BUCKET/PREFIX for continuous backups, the same on every node. Empty disables them."),
     BindSetting("backup_region", database.backup.region, "The region in which backup_store lies. A database with allowed_regions is backed up only if they include it."),
-    BindSetting("backup_interval", database.backup.interval, "How often a node copies its new commits to backup_store, with one PUT."),
+    BindSetting("backup_interval", database.backup.interval, "How often a node copies its new commits to backup_store, with two PUTs."),
     BindSetting("backup_scan_interval", database.backup.scan_interval, "Pause between two searches of a bucket for databases whose backup is behind."),
     BindSetting("threads", config.thread_count, "Worker threads. 0 selects one per available core.", kAllowZero),
     BindSetting("memory_limit", database.memory_limit_bytes, "Resident memory of the process. 0 selects 80% of the machine's or cgroup's memory.", kAllowZero),

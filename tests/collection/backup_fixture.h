@@ -2,7 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
-#include "database/backup/backup_log.h"
+#include "database/backup/backup_log_reader.h"
 #include "log/segment.h"
 #include "storage/layer_key.h"
 #include "store/partitioned_keys.h"

@@ -53,8 +53,10 @@ TEST(Backup, OmitsUnconfirmedCommits) {
     fixture.WaitForHeldRequest();
     SleepFor(kMaxLag);
     const auto stored = ReadBackup(*fixture.backup_store, token.database_id, {kNoDeadline});
-    const auto tail = ReadBackupTail(*fixture.backup_store, stored->record, {kNoDeadline});
-    EXPECT_EQ(tail->records.back()->commit.lsn, token.lsn);
+    const auto reader = BackupLogReader::OpenReader(*fixture.backup_store, stored->record,
+                                                    *stored->record.GetSnapshotLsn(),
+                                                    [] { return StoreContext{kNoDeadline}; });
+    EXPECT_EQ(reader->GetLastLsn(), token.lsn);
     fixture.ReleaseRequests();
   });
 }
@@ -114,7 +116,8 @@ TEST(Backup, NodeSendsOneSegmentPerIntervalAndEachLayerOnce) {
     const size_t initial_count = count_puts("");
     for (const TimePoint end_time = GetTime() + 10s; GetTime() < end_time; SleepFor(200ms))
       ASSERT_OK(run_on_all(update_row));
-    EXPECT_THAT(count_puts("") - initial_count, testing::AllOf(testing::Ge(8), testing::Le(11)));
+    // Each segment has a receipt.
+    EXPECT_THAT(count_puts("") - initial_count, testing::AllOf(testing::Ge(16), testing::Le(22)));
     ASSERT_OK(run_on_all(std::bind_front(&BackupFixture::SleepDatabase, &fixture)));
     SleepFor(kMaxLag);
     EXPECT_EQ(count_puts("/layers/"), fixture.ListPaths("layers/").size());

@@ -2,7 +2,6 @@ import { registerScripts } from "./support/runner.js";
 
 // Whether these open bugs show depends on timing or on the machine.
 const intermittentBugIds = [
-  "backup-508",
   "cache-503",
   "cache-505",
   "cache-506",
@@ -23,7 +22,6 @@ const intermittentBugIds = [
   "fleet-508",
   "fleet-513",
   "fleet-518",
-  "lead-505",
   "lead-510",
   "ops-112",
   "record-502",
@@ -58,7 +56,6 @@ const longestScripts = [
   "open/fleet-513-store-denial-cancels-expiry.js",
   "open/fleet-504-one-cut-off-node-stops-all-expiry.js",
   "open/fleet-503-replica-usage-is-lost.js",
-  "open/lead-505-bucket-without-nodes-gets-no-backup-region-crash.js",
   "open/backup-505-fork-of-relocated-fork-blocks-purge-forever.js",
   "open/fleet-501-evacuation-job-fails-for-cut-off-region.js",
 ];

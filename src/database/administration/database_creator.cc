@@ -189,9 +189,8 @@ Result<DatabaseStatus> DatabaseCreator::RestoreBackup(const std::string& name,
                                      MakeStepContext()));
   RETURN_IF_ERROR(PinBackupSnapshot(*node.options.backup.store, backup.record, pinned, database_id,
                                     MakeStepContext()));
-  ASSIGN_OR_RETURN(manifest.snapshot,
-                   BuildForkSnapshot(node.storage, home, database_id, backup.point,
-                                     GetTime() + node.options.sql.write_statement_timeout));
+  ASSIGN_OR_RETURN(manifest.snapshot, BuildRestoredSnapshot(node, home, database_id, backup,
+                                                            context_.conditions.stop_token));
   RETURN_IF_ERROR(
       RecordReplacement(node, backup.record, {name, database_id, backup.GetCommit().lsn}));
   RETURN_IF_ERROR(CheckNotCancelled(context_.conditions.stop_token));

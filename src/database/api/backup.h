@@ -40,10 +40,12 @@ struct BackupProgress {
   Duration lag{};
   // Of the backup that `lsn` refers to. Zero below format level 5.
   StorageId storage_id;
+  // Whether `lag` covers every commit after `lsn`. False below format level 5.
+  bool is_complete = false;
 
   bool operator==(const BackupProgress&) const = default;
   WAKEDB_FIELDS(lsn, lag)
-  WAKEDB_FIELDS_V5(storage_id)
+  WAKEDB_FIELDS_V5(storage_id, is_complete)
 };
 
 // The cluster that has a backup's database.

@@ -68,7 +68,15 @@ Status CollectActiveBackup(const CollectionContext& context, BackupUpdater& upda
   const uint64_t min_version = initial.manifest.min_retained_version;
   const auto is_retained = [&](Lsn, WallTime time) { return !context.HasElapsed(time, period); };
   HistoryCursor cursor{initial.TranslateSnapshot(initial.manifest.snapshot)};
-  RETURN_IF_ERROR(SeekHistory(store, is_retained, min_version, context.request, cursor));
+  const Status sought = SeekHistory(store, is_retained, min_version, context.request, cursor);
+  if (sought.HasError(ErrorCode::kCorrupt)) {
+    // An erasure or another collector may have deleted the history since the record was read.
+    ASSIGN_OR_RETURN(stored, ReadBackup(store, initial.database_id, context.request));
+    if (stored.record.storage_id != storage_id ||
+        stored.record.manifest.min_retained_version != min_version)
+      return {};
+  }
+  RETURN_IF_ERROR(sought);
   const StoredSnapshot oldest = initial.TranslateSnapshot(std::move(cursor.snapshot));
   const auto is_shared = [&](const LayerId& id) { return id.database_id != storage_id; };
   const bool shares_layers = std::ranges::any_of(oldest.layers, is_shared, &LayerInfo::id);
@@ -81,10 +89,10 @@ Status CollectActiveBackup(const CollectionContext& context, BackupUpdater& upda
 
   // B3: a log of an ended epoch receives nothing that the snapshot or a later owner lacks.
   std::map<StreamId, Epoch> ended_logs;
-  for (const auto& [log_id, epoch] : initial.logs) {
-    if (epoch >= initial.manifest.epoch) continue;
-    ASSIGN_OR_RETURN(const bool is_empty, IsBackupLogEmpty(store, log_id, context.request));
-    if (is_empty) ended_logs[log_id] = epoch;
+  for (const BackupLogEntry& entry : initial.logs) {
+    if (entry.epoch >= initial.manifest.epoch) continue;
+    ASSIGN_OR_RETURN(const bool is_empty, IsBackupLogEmpty(store, entry.log_id, context.request));
+    if (is_empty) ended_logs[entry.log_id] = entry.epoch;
   }
   const auto expire_versions = [&](BackupRecord& record) {
     if (record.storage_id != storage_id) return Status();
@@ -193,7 +201,7 @@ Result<bool> EraseBackup(ObjectStore& store, DatabaseId database_id, bool is_pur
     return Status();
   };
   RETURN_IF_ERROR(UpdateBackup(store, stored, mark_erased, context));
-  RETURN_IF_ERROR(EraseBackupTail(store, stored.record, context));
+  RETURN_IF_ERROR(EraseBackupTail(store, stored, context));
   // P5: a copy may have landed since the previous pass.
   if (const StorageId storage_id = stored.record.retired_storage_id; storage_id != StorageId()) {
     const auto is_garbage = [](const LayerId&) { return true; };

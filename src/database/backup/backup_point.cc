@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "database/backup/backup_log.h"
 #include "database/backup/restored_layers.h"
 #include "database/common/retry.h"
 #include "storage/restore_history.h"
@@ -14,23 +13,64 @@ namespace {
 
 constexpr Duration kInspectionTimeout = 2s;
 
+StoreContext MakeRestoreContext() { return MakeBackupContext(StorePriority::kQuery); }
+
+// B4: segments are collected once a later snapshot covers them, or their backup is erased.
+Status CheckLogIsRetained(ObjectStore& store, const BackupRecord& record, Lsn last_lsn) {
+  ASSIGN_OR_RETURN(const StoredBackup current,
+                   ReadBackup(store, record.database_id, MakeRestoreContext()));
+  if (current.record.storage_id == record.storage_id && current.record.GetSnapshotLsn() <= last_lsn)
+    return {};
+  return MakeError(ErrorCode::kUnavailable, "the backup of database {} has advanced meanwhile",
+                   record.name);
+}
+
+// Adds records to `backup.point`, and removes its reader after the last one that is selected.
+Status ReadNextRecords(ObjectStore& store, size_t max_bytes, BackupPoint& backup) {
+  const WallTime timestamp = backup.timestamp.value_or(WallTime::max());
+  ASSIGN_OR_RETURN(std::vector<RecordRef> records,
+                   backup.reader->ReadRecords(max_bytes, MakeRestoreContext));
+  for (RecordRef& record : records) {
+    if (record->commit.commit_time > timestamp) {
+      backup.reader.reset();
+      return {};
+    }
+    backup.point.records.push_back(std::move(record));
+  }
+  if (backup.reader->HasRecords()) return {};
+  const Status is_complete = backup.reader->CheckIsComplete();
+  backup.reader.reset();
+  // A fork's first snapshot has the commit time of its source.
+  const WallTime last_time =
+      std::max(backup.GetCommit().commit_time, backup.record.manifest.creation_time);
+  if (is_complete || timestamp <= last_time) return {};
+  RETURN_IF_ERROR(CheckLogIsRetained(store, backup.record, backup.GetCommit().lsn));
+  return MakeError(ErrorCode::kCorrupt, "{} (a timestamp up to {} restores the commits before it)",
+                   is_complete.error().message,
+                   absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ",
+                                    absl::FromUnixMicros(last_time.time_since_epoch() / 1us),
+                                    absl::UTCTimeZone()));
+}
+
 Result<BackupPoint> ReadBackupPoint(const NodeContext& node, const BackupSelection& selection,
                                     const StoreContext& context) {
   ObjectStore& store = *node.options.backup.store;
   ASSIGN_OR_RETURN(StoredBackup stored, FindBackup(store, selection, context));
-  BackupPoint found{std::move(stored.record)};
+  BackupPoint found{.record = std::move(stored.record), .timestamp = selection.timestamp};
   const BackupRecord& record = found.record;
   if (!record.has_snapshot) {
     return MakeError(ErrorCode::kNotFound, "the backup of database {} has no complete snapshot",
                      record.name);
   }
+  const WallTime timestamp = selection.timestamp.value_or(WallTime::max());
+  if (timestamp < record.manifest.creation_time) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the timestamp is before the creation of database {}", record.name);
+  }
   Manifest manifest = record.manifest;
   manifest.snapshot = record.TranslateSnapshot(std::move(manifest.snapshot));
-  const auto is_selected = [&](const CommitInfo& commit) {
-    return commit.commit_time <= selection.timestamp.value_or(WallTime::max());
-  };
-  MemoryPool& pool = node.storage.GetTransferLimits().forks;
-  if (!is_selected(manifest.snapshot.commit)) {
+  if (timestamp < manifest.snapshot.commit.commit_time) {
+    MemoryPool& pool = node.storage.GetTransferLimits().forks;
     Result<ForkPoint> point =
         FindForkPoint(node, manifest, {record.name, std::nullopt, selection.timestamp},
                       node.clock.GetCurrentTime(), context, pool, context.deadline, &store);
@@ -45,28 +85,13 @@ Result<BackupPoint> ReadBackupPoint(const NodeContext& node, const BackupSelecti
   }
 
   found.point.base = std::move(manifest.snapshot);
-  ASSIGN_OR_RETURN(BackupTailRecords tail, ReadBackupTail(store, record, context));
-  std::vector<RecordRef>& records = found.point.records = std::move(tail.records);
-  const WallTime last_time = found.GetCommit().commit_time;
-  std::erase_if(records, [&](const RecordRef& entry) { return !is_selected(entry->commit); });
-  if (!tail.damage && selection.timestamp.value_or(WallTime::max()) > last_time) {
-    return MakeError(ErrorCode::kCorrupt,
-                     "{} (a timestamp up to {} restores the commits before it)",
-                     tail.damage.error().message,
-                     absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ",
-                                      absl::FromUnixMicros(last_time.time_since_epoch() / 1us),
-                                      absl::UTCTimeZone()));
-  }
-  // B4: segments are collected once a later snapshot covers them.
-  ASSIGN_OR_RETURN(const StoredBackup current, ReadBackup(store, record.database_id, context));
-  if (current.record.GetSnapshotLsn() > found.GetCommit().lsn &&
-      last_time <= selection.timestamp.value_or(WallTime::max())) {
-    return MakeError(ErrorCode::kUnavailable, "the backup of database {} has advanced meanwhile",
-                     record.name);
-  }
-  size_t size_bytes = 0;
-  for (const RecordRef& entry : records) size_bytes += entry->payload.size();
-  ASSIGN_OR_RETURN(found.point.permit, AcquireTransferPermit(pool, size_bytes, context.deadline));
+  ASSIGN_OR_RETURN(found.reader, BackupLogReader::OpenReader(store, record, found.GetCommit().lsn,
+                                                             MakeRestoreContext));
+  RETURN_IF_ERROR(CheckLogIsRetained(store, record, found.reader->GetLastLsn()));
+  if (found.reader->HasRecords())
+    RETURN_IF_ERROR(GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake));
+  // Less than this needs no permit.
+  RETURN_IF_ERROR(ReadNextRecords(store, kPageBatchBytes, found));
   return found;
 }
 
@@ -109,12 +134,17 @@ Status ReadBackupStatus(const NodeContext& node, const Manifest& manifest, Lsn l
     set_lag(manifest.creation_time);
     return {};
   }
+  // Its time stays that of the snapshot, which is a lower bound.
   CommitInfo commit = stored.record.manifest.snapshot.commit;
+  // The owner has seen the commits up to its token in the backup.
+  if (status.token) commit.lsn = std::max(commit.lsn, status.token->lsn);
   // Without an answer of the owner, the database may have commits after `last_lsn`.
   const bool has_unknown_end = manifest.owner && !status.lag;
   if (commit.lsn < last_lsn || has_unknown_end) {
-    ASSIGN_OR_RETURN(const BackupTailRecords tail, ReadBackupTail(store, stored.record, context));
-    if (!tail.records.empty()) commit = tail.records.back()->commit;
+    ASSIGN_OR_RETURN(
+        const BackupLogReader reader,
+        BackupLogReader::OpenReader(store, stored.record, commit.lsn, [&] { return context; }));
+    commit.lsn = reader.GetLastReportableLsn();
   }
   if (commit.lsn < manifest.snapshot.commit.lsn) {
     ASSIGN_OR_RETURN(const WallTime time, FindNextCommitTime(node, manifest, commit, context));
@@ -136,6 +166,33 @@ Result<BackupPoint> FindBackupPoint(const NodeContext& node, const BackupSelecti
   return RetryUntilDeadline(deadline, ErrorCode::kUnavailable, [&] {
     return ReadBackupPoint(node, selection, {.deadline = deadline, .fails_if_unreachable = true});
   });
+}
+
+Result<StoredSnapshot> BuildRestoredSnapshot(const NodeContext& node, ObjectStore& home,
+                                             DatabaseId database_id, BackupPoint& backup,
+                                             const std::stop_token& stop_token) {
+  const TimePoint deadline = GetTime() + node.options.sql.write_statement_timeout;
+  ForkPoint& point = backup.point;
+  if (backup.reader) {
+    ASSIGN_OR_RETURN(point.permit, AcquireTransferPermit(node.storage.GetTransferLimits().forks,
+                                                         /*size_bytes=*/UINT64_MAX, deadline));
+  }
+  while (true) {
+    if (backup.reader)
+      RETURN_IF_ERROR(
+          ReadNextRecords(*node.options.backup.store, GetTransferBufferBytes(), backup));
+    ASSIGN_OR_RETURN(point.base,
+                     BuildForkSnapshot(node.storage, home, database_id, point, deadline));
+    point.records.clear();
+    if (!backup.reader) return point.base;
+    RETURN_IF_ERROR(CheckNotCancelled(stop_token));
+    if (GetTime() >= deadline) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "the restore of database {} has reached LSN {} of {} within "
+                       "write_statement_timeout",
+                       backup.record.name, point.base.commit.lsn, backup.GetLastLsn());
+    }
+  }
 }
 
 BackupStatus InspectBackup(const NodeContext& node, const Manifest& manifest, Lsn last_lsn,
@@ -162,7 +219,8 @@ BackupStatus InspectBackup(const NodeContext& node, const Manifest& manifest, Ls
     status.state = BackupState::kActive;
     status.token = {manifest.database_id, *progress->lsn};
     // The owner knows the times only of the commits that it has captured.
-    if (*progress->lsn >= std::min(last_lsn, manifest.snapshot.commit.lsn)) return status;
+    if (progress->is_complete || *progress->lsn >= std::min(last_lsn, manifest.snapshot.commit.lsn))
+      return status;
   }
   std::ignore = ReadBackupStatus(node, manifest, last_lsn, context, status);
   // The owner's lag omits the commits that only the erased backup had.

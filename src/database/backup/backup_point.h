@@ -1,6 +1,6 @@
 #pragma once
 
-#include "database/backup/backup_record.h"
+#include "database/backup/backup_log_reader.h"
 #include "database/collection/fork_point.h"
 
 namespace wakedb {
@@ -8,17 +8,30 @@ namespace wakedb {
 // One commit in a backup.
 struct BackupPoint {
   BackupRecord record;
-  // It has the names in `backup_store`.
+  // It has the names in `backup_store`, and the first of the records up to that commit.
   ForkPoint point;
+  std::optional<WallTime> timestamp;
+  // Present while the backup log has further ones.
+  std::optional<BackupLogReader> reader;
 
+  // The last one that has been read.
   const CommitInfo& GetCommit() const {
     return point.records.empty() ? point.base.commit : point.records.back()->commit;
   }
+  // For a point without a timestamp.
+  Lsn GetLastLsn() const { return reader ? reader->GetLastLsn() : GetCommit().lsn; }
 };
 
-// Reads only `backup_store`. A timestamp outside the retained history is kInvalidArgument.
+// Reads only `backup_store`. A timestamp outside the retained history is kInvalidArgument. No
+// attempt starts after `deadline`, but one that reads a long backup log continues.
 Result<BackupPoint> FindBackupPoint(const NodeContext& node, const BackupSelection& selection,
                                     TimePoint deadline);
+
+// Like BuildForkSnapshot(). It stores a long backup log in batches, and leaves `backup` at the last
+// commit.
+Result<StoredSnapshot> BuildRestoredSnapshot(const NodeContext& node, ObjectStore& home,
+                                             DatabaseId database_id, BackupPoint& backup,
+                                             const std::stop_token& stop_token);
 
 // Compares the backup with the live `manifest`, whose database has the commits up to `last_lsn`.
 // `progress` is the owner's, if it has any. It takes at most a few seconds.

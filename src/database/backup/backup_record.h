@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "database/api/backup.h"
+#include "database/backup/backup_log_entry.h"
 #include "database/common/node_context.h"
 #include "storage/manifest.h"
 
@@ -12,15 +13,6 @@ namespace wakedb {
 
 inline constexpr std::string_view kBackupRecordPrefix = "backups/";
 inline constexpr std::string_view kBackupNamePrefix = "backup-names/";
-
-// A process that may store the database's log records in its backup log (B3).
-struct BackupLogEntry {
-  StreamId log_id;
-  // The latest epoch in which it may.
-  Epoch epoch = 0;
-
-  WAKEDB_FIELDS(log_id, epoch)
-};
 
 // It is changed only by compare-and-swap, and never deleted.
 struct BackupRecord {

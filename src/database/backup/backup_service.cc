@@ -4,7 +4,6 @@
 
 #include "base/metrics.h"
 #include "database/backup/backup_collection.h"
-#include "database/backup/backup_log.h"
 #include "log/segment.h"
 #include "runtime/backoff.h"
 #include "runtime/time_slicer.h"
@@ -19,12 +18,25 @@ constexpr size_t kMaxSegmentBytes = 16 * kMiB;
 constexpr int kMaxRetryDelay = 5;
 constexpr int kMaxRetryDelayAfterDamage = 600;
 constexpr int kMaxIdleReviewCount = 5;
+// A restore reads the directories of a reservation's segments, in two rounds. A written database
+// gets the next reservation while this one still has `kRenewalSlotCount`, so no commit waits for
+// it.
+constexpr uint64_t kReservedSlotCount = 2 * kSegmentReadConcurrency * kSlotsPerSegment;
+constexpr uint64_t kRenewalSlotCount = kReservedSlotCount / 8;
 
 void ReportFailure(std::string_view subject, const Error& error) {
   static auto& failure_count = RegisterCounter("wakedb_backup_failures_total",
                                                "Failed steps of backups, which are repeated.");
   failure_count.Increment();
   spdlog::warn("backup_deferred {} error={:?}", subject, error.message);
+}
+
+// Whether the backup needs neither a copy nor an erasure.
+bool IsBackupCurrent(const BackupUpdate& update) {
+  const BackupRecord& record = update.stored.record;
+  if (!record.IsActive()) return record.erased_storage_ids.empty();
+  return !update.manifest || (record.has_snapshot && record.manifest.snapshot.lineage.version >=
+                                                         update.manifest->snapshot.lineage.version);
 }
 
 }  // namespace
@@ -40,7 +52,11 @@ void BackupService::StartFibers() {
     while (true) {
       const TimePoint start_time = GetTime();
       CapturePrimaries();
-      if (!WriteSegment()) SleepUntil(start_time + interval);
+      if (WriteSegment()) continue;
+      // The reservations that this requests are stored before the next segment.
+      SleepUntil(start_time + interval / 2);
+      CapturePrimaries();
+      SleepUntil(start_time + interval);
     }
   });
   restore_copier_.StartScan();
@@ -56,23 +72,24 @@ bool BackupService::RequestUpdate(const std::string& name, const Manifest& manif
   if (!IsEnabled() || entries_.size() >= kMaxEntryCount) return false;
   Entry& entry = entries_[manifest.database_id];
   entry.subject = {name, manifest.database_id, manifest.home_region, manifest.GetStorageId()};
-  RequestTask(entry, Size::kSmall);
+  entry.has_changed_settings = true;
+  RequestTask(entry, kSmallCopy);
   return true;
 }
 
 bool BackupService::HasIdleCapacity() {
   const std::lock_guard lock(mutex_);
-  const TaskQueue& queue = queues_[std::to_underlying(Size::kSmall)];
-  // The other half is left to the databases that are being written.
-  return queue.running_count < queue.max_running_count / 2;
+  const TaskQueue& queue = queues_[kSmallCopy];
+  // The rest is left to the databases that are being written.
+  return queue.running_count < queue.max_running_count / 4;
 }
 
 void BackupService::DrainBackups(TimePoint deadline) {
   const auto is_drained = [&] {
     const std::lock_guard lock(mutex_);
     return std::ranges::all_of(entries_, [](const auto& item) {
-      const auto& [small, large] = item.second.tasks;
-      return !small.request_time && (item.second.tail.IsEmpty() || large.request_time);
+      const Entry& entry = item.second;
+      return !entry.HasRequest(kSmallCopy) && (entry.tail.IsEmpty() || entry.HasLargeRequest());
     });
   };
   for (Backoff backoff(50ms); !is_drained() && backoff.WaitBeforeRetry(deadline);) {
@@ -82,14 +99,14 @@ void BackupService::DrainBackups(TimePoint deadline) {
 void BackupService::HandleNewSnapshot(const DatabaseCopy& primary) {
   if (!IsEnabled()) return;
   const std::lock_guard lock(mutex_);
-  RequestTask(CaptureCommits(primary), Size::kSmall);
+  RequestTask(CaptureCommits(primary), kSmallCopy);
 }
 
 std::optional<BackupProgress> BackupService::GetProgress(const DatabaseCopy& primary) {
   if (!IsEnabled()) return std::nullopt;
   const std::lock_guard lock(mutex_);
   BackupProgress progress = CaptureCommits(primary).tail.GetProgress(node_.clock.GetCurrentTime());
-  if (node_.GetFormatLevel() < FormatLevel::kV5) progress.storage_id = {};
+  if (node_.GetFormatLevel() < FormatLevel::kV5) return BackupProgress{progress.lsn, progress.lag};
   return progress;
 }
 
@@ -99,64 +116,97 @@ BackupService::Entry& BackupService::CaptureCommits(const DatabaseCopy& primary)
   if (is_new) entry.subject = {primary.GetName(), primary.GetId()};
   entry.capture_time = GetTime();
   entry.tail.CaptureCommits(primary.GetPages(), record_memory_);
-  const bool is_requested = entry.tasks[std::to_underlying(Size::kSmall)].request_time.has_value();
-  if (!is_requested && entry.tail.NeedsLogEntry()) RequestTask(entry, Size::kSmall);
+  if (!entry.HasRequest(kReservation) && NeedsReservation(entry)) RequestTask(entry, kReservation);
   return entry;
 }
 
-void BackupService::RequestTask(Entry& entry, Size size) {
-  Task& task = entry.tasks[std::to_underlying(size)];
+bool BackupService::NeedsReservation(const Entry& entry) const {
+  return entry.tail.NeedsReservation(next_slot_ + kRenewalSlotCount);
+}
+
+void BackupService::RequestTask(Entry& entry, TaskKind kind) {
+  Task& task = entry.tasks[kind];
   if (!task.request_time) task.request_time = GetTime();
   if (!task.next_request_time) task.next_request_time = GetTime();
-  ScheduleTask(entry, size);
+  ScheduleTask(entry, kind);
 }
 
-void BackupService::ScheduleTask(Entry& entry, Size size) {
-  Task& task = entry.tasks[std::to_underlying(size)];
-  if (!task.request_time || task.is_scheduled || GetTime() < task.retry_time) return;
-  task.is_scheduled = true;
-  TaskQueue& queue = queues_[std::to_underlying(size)];
-  queue.entries.push_back(&entry);
-  if (queue.running_count == queue.max_running_count) return;
+void BackupService::ScheduleTask(Entry& entry, TaskKind kind) {
+  Task& task = entry.tasks[kind];
+  if (!task.request_time || GetTime() < task.retry_time) return;
+  if (task.is_scheduled && !(task.position && task.position->first)) return;
+  // A copy that only shortens a backup log yields to those that a restore depends on.
+  const bool is_deferrable =
+      kind == kSmallCopy && !entry.has_changed_settings && entry.tail.IsCarriedByLog();
+  if (task.is_scheduled && is_deferrable) return;
+  TaskQueue& queue = queues_[kind];
+  if (task.position) queue.entries.erase(*task.position);
+  task.position = {is_deferrable, ++request_count_};
+  queue.entries[*task.position] = &entry;
+  if (std::exchange(task.is_scheduled, true) || queue.running_count == queue.max_running_count)
+    return;
   ++queue.running_count;
-  SpawnFiberOnAnyWorker([this, size] { RunQueue(size); }, {WorkClass::kBackground});
+  SpawnFiberOnAnyWorker([this, kind] { RunQueue(kind); },
+                        {kind == kReservation ? WorkClass::kNode : WorkClass::kBackground});
 }
 
-void BackupService::RunQueue(Size size) {
+void BackupService::RunQueue(TaskKind kind) {
   std::unique_lock lock(mutex_);
-  TaskQueue& queue = queues_[std::to_underlying(size)];
+  TaskQueue& queue = queues_[kind];
   while (!queue.entries.empty()) {
-    Entry& entry = *queue.entries.front();
-    queue.entries.pop_front();
-    entry.tasks[std::to_underlying(size)].next_request_time.reset();
+    Entry& entry = *queue.entries.extract(queue.entries.begin()).mapped();
+    entry.tasks[kind].position.reset();
+    entry.tasks[kind].next_request_time.reset();
+    if (kind == kSmallCopy) entry.has_changed_settings = false;
     lock.unlock();
-    const Status status = RunTask(entry, size);
+    const Status status = RunTask(entry, kind);
     lock.lock();
-    FinishTask(entry, size, status);
+    FinishTask(entry, kind, status);
   }
   --queue.running_count;
 }
 
-Status BackupService::RunTask(Entry& entry, Size size) {
+Result<BackupUpdate> BackupService::UpdateRecord(Entry& entry) {
+  const std::lock_guard record_lock(entry.record_mutex);
   std::unique_lock lock(mutex_);
   const BackupSubject subject = entry.subject;
-  const bool is_small = size == Size::kSmall;
-  const auto log_id =
-      is_small && entry.tail.NeedsLogEntry() ? std::optional(log_id_) : std::nullopt;
-  lock.unlock();
-  ASSIGN_OR_RETURN(BackupUpdate update, updater_.UpdateSettings(subject, log_id));
-  const BackupRecord& record = update.stored.record;
-  if (is_small) {
-    const bool is_live = update.manifest && !update.manifest->is_tombstone;
-    lock.lock();
-    entry.tail.ApplyRecord(record, log_id_,
-                           is_live ? std::optional(update.manifest->epoch) : std::nullopt);
-    lock.unlock();
+  std::optional<SlotReservation> reservation;
+  if (NeedsReservation(entry)) {
+    reservation = {log_id_, next_slot_, next_slot_ + kReservedSlotCount,
+                   entry.tail.GetCapturedLsn()};
   }
-  ASSIGN_OR_RETURN(const bool is_copied, updater_.CopySnapshot(update, size));
+  lock.unlock();
+  ASSIGN_OR_RETURN(BackupUpdate update, updater_.UpdateSettings(subject, reservation));
+  const BackupRecord& record = update.stored.record;
+  const bool is_live = update.manifest && !update.manifest->is_tombstone;
+  lock.lock();
+  if (reservation && is_live && record.IsActive())
+    entry.tail.ConfirmReservation(reservation->end_slot);
+  entry.tail.ApplyRecord(record, log_id_,
+                         is_live ? std::optional(update.manifest->epoch) : std::nullopt);
+  return update;
+}
+
+Status BackupService::RunTask(Entry& entry, TaskKind kind) {
+  std::unique_lock lock(mutex_);
+  // A copy may have made the reservation.
+  if (kind == kReservation && !NeedsReservation(entry)) return {};
+  lock.unlock();
+  ASSIGN_OR_RETURN(BackupUpdate update, UpdateRecord(entry));
+  const BackupRecord& record = update.stored.record;
+  if (kind == kReservation) {
+    lock.lock();
+    // No flush may follow for a long time, and a former owner may have left work.
+    if (!IsBackupCurrent(update) && !entry.HasRequest(kSmallCopy)) RequestTask(entry, kSmallCopy);
+    return {};
+  }
+  const TaskKind large_kind = record.has_snapshot ? kLargeCopy : kFirstCopy;
+  ASSIGN_OR_RETURN(const bool is_copied,
+                   updater_.CopySnapshot(update, kind == large_kind ? BackupUpdater::Size::kLarge
+                                                                    : BackupUpdater::Size::kSmall));
   lock.lock();
   entry.tail.ApplySnapshot(record);
-  if (!is_copied) RequestTask(entry, Size::kLarge);
+  if (!is_copied) RequestTask(entry, large_kind);
   lock.unlock();
   if (!record.IsActive() && !record.erased_storage_ids.empty()) {
     RETURN_IF_ERROR(FinishBackupErasure(*node_.options.backup.store, update.stored,
@@ -165,13 +215,13 @@ Status BackupService::RunTask(Entry& entry, Size size) {
   return {};
 }
 
-void BackupService::FinishTask(Entry& entry, Size size, const Status& status) {
-  Task& task = entry.tasks[std::to_underlying(size)];
+void BackupService::FinishTask(Entry& entry, TaskKind kind, const Status& status) {
+  Task& task = entry.tasks[kind];
   task.is_scheduled = false;
   if (status) {
     task.failure_count = 0;
     task.request_time = task.next_request_time;
-    return ScheduleTask(entry, size);
+    return ScheduleTask(entry, kind);
   }
   ReportFailure("database=" + entry.subject.name, status.error());
   const int max_delay =
@@ -210,19 +260,22 @@ void BackupService::ReviewEntries() {
     const BackupProgress progress = entry.tail.GetProgress(now);
     max_lag = std::max(max_lag, progress.lag);
     bool is_pending = !entry.tail.IsEmpty();
-    for (const Size size : {Size::kSmall, Size::kLarge}) {
-      const std::optional<TimePoint> time = entry.tasks[std::to_underlying(size)].request_time;
+    // Its primary may have slept since the last capture.
+    if (!entry.HasRequest(kReservation) && NeedsReservation(entry))
+      RequestTask(entry, kReservation);
+    for (const TaskKind kind : {kReservation, kSmallCopy, kLargeCopy, kFirstCopy}) {
+      const std::optional<TimePoint> time = entry.tasks[kind].request_time;
       is_pending |= time.has_value();
       // A copy delays no commit that the backup log has.
       if (time && !entry.tail.HasCapturedAll()) max_lag = std::max(max_lag, GetTime() - *time);
-      ScheduleTask(entry, size);
+      ScheduleTask(entry, kind);
     }
     count += is_pending;
-    if (!entry.tail.HasGap() || entry.tasks[0].request_time || entry.tasks[1].request_time) {
+    if (!entry.tail.HasGap() || entry.HasRequest(kSmallCopy) || entry.HasLargeRequest()) {
       entry.idle_review_count = 0;
     } else if (++entry.idle_review_count == kMaxIdleReviewCount) {
       // Another node may have copied the snapshot that these commits wait for.
-      RequestTask(entry, Size::kSmall);
+      RequestTask(entry, kSmallCopy);
     }
     const bool is_written =
         entry.capture_time > GetTime() - kMaxIdleReviewCount * node_.options.backup.interval;
@@ -236,43 +289,48 @@ bool BackupService::WriteSegment() {
   static auto& segment_count =
       RegisterCounter("wakedb_backup_segments_total", "Segments stored in the backup log.");
   const size_t max_bytes = std::min(kMaxSegmentBytes, GetTransferBufferBytes());
-  std::vector<std::vector<RecordRef>> runs;
-  std::vector<DatabaseId> database_ids;
-  size_t free_bytes = max_bytes;
+  PendingSegment segment{.free_bytes = max_bytes};
   {
     const std::lock_guard lock(mutex_);
+    segment.slot = next_slot_;
     auto position = entries_.upper_bound(last_written_id_);
-    for (size_t index = 0; index < entries_.size() && free_bytes > 0; ++index, ++position) {
+    for (size_t index = 0; index < entries_.size() && segment.free_bytes > 0; ++index, ++position) {
       if (position == entries_.end()) position = entries_.begin();
-      const size_t run_count = runs.size();
-      position->second.tail.TakeRuns(runs, free_bytes);
-      if (runs.size() > run_count) database_ids.push_back(last_written_id_ = position->first);
+      position->second.tail.TakeRuns(segment);
     }
+    if (segment.runs.empty()) return false;
+    next_slot_ += kSlotsPerSegment;
   }
-  if (runs.empty()) return false;
+  last_written_id_ = segment.stored_runs.back().database_id;
   // The encoding takes the place of the records, whose reservations last until it is stored.
   SharedBytes bytes;
-  RunCpuTask(max_bytes - free_bytes, [&] {
-    const EncodedRuns encoded = EncodeRuns(runs);
-    runs.clear();
-    bytes = ShareBytes(AssembleSegment({.stream_id = log_id_, .slot = next_slot_}, {&encoded}));
+  RunCpuTask(max_bytes - segment.free_bytes, [&] {
+    const EncodedRuns encoded = EncodeRuns(std::exchange(segment.runs, {}));
+    bytes = ShareBytes(AssembleSegment({.stream_id = log_id_, .slot = segment.slot}, {&encoded}));
   });
-  const std::string key = MakeBackupSegmentKey(log_id_, next_slot_++);
+  StoreLogObject(segment.slot, bytes);
+  segment_count.Increment();
+  // B2: no status has these commits before a restore can detect their loss.
+  StoreLogObject(segment.slot + 1,
+                 ShareBytes(EncodeReceipt(log_id_, segment.slot, segment.stored_runs)));
+  const std::lock_guard lock(mutex_);
+  for (const RecordRange& run : segment.stored_runs) {
+    if (const auto entry = entries_.find(run.database_id); entry != entries_.end())
+      entry->second.tail.ConfirmRuns();
+  }
+  return segment.free_bytes == 0;
+}
+
+void BackupService::StoreLogObject(SlotNumber slot, const SharedBytes& bytes) {
+  const std::string key = MakeBackupSegmentKey(log_id_, slot);
   for (Backoff backoff(node_.options.backup.interval, 100ms);; backoff.WaitBeforeRetry()) {
     // The condition keeps a delayed attempt from undoing an erasure.
     const auto etag = node_.options.backup.store->PutObject(
         key, bytes, PutCondition::RequireAbsent(),
         MakeUploadContext({kNoDeadline, StorePriority::kFlush}));
-    if (etag || etag.HasError(ErrorCode::kPreconditionFailed)) break;
+    if (etag || etag.HasError(ErrorCode::kPreconditionFailed)) return;
     ReportFailure("segment=" + key, etag.error());
   }
-  segment_count.Increment();
-  const std::lock_guard lock(mutex_);
-  for (const DatabaseId database_id : database_ids) {
-    if (const auto entry = entries_.find(database_id); entry != entries_.end())
-      entry->second.tail.ConfirmRuns();
-  }
-  return free_bytes == 0;
 }
 
 }  // namespace wakedb

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "database/backup/backup_log.h"
 #include "database/backup/backup_tail.h"
 #include "database/backup/backup_updater.h"
 #include "database/backup/restored_layers.h"
@@ -44,9 +45,21 @@ class BackupService final : public BackupObserver {
   std::optional<BackupProgress> GetProgress(const DatabaseCopy& primary) override;
 
  private:
-  using Size = BackupUpdater::Size;
+  // Each kind has its own queue, so that it never waits for a later kind.
+  enum TaskKind : uint8_t {
+    // B3: commits wait for it, so it copies nothing.
+    kReservation,
+    // It also applies the settings, and passes a copy that is too large to one of the next two.
+    kSmallCopy,
+    kLargeCopy,
+    // The same for a backup without a snapshot.
+    kFirstCopy,
+    kTaskKindCount,
+  };
 
-  // One of a database's two tasks. The small one must not wait for large copies (B3).
+  // Whether the task can be deferred, and the number of its request.
+  using QueuePosition = std::pair<bool, uint64_t>;
+
   struct Task {
     // Of the oldest request that no successful run has followed.
     std::optional<TimePoint> request_time;
@@ -54,6 +67,8 @@ class BackupService final : public BackupObserver {
     std::optional<TimePoint> next_request_time;
     // It is queued or running.
     bool is_scheduled = false;
+    // Present while it is queued.
+    std::optional<QueuePosition> position;
     int failure_count = 0;
     TimePoint retry_time = TimePoint::min();
   };
@@ -63,23 +78,34 @@ class BackupService final : public BackupObserver {
     BackupSubject subject;
     BackupTail tail;
     TimePoint capture_time = TimePoint::min();
-    std::array<Task, 2> tasks;
+    std::array<Task, kTaskKindCount> tasks;
+    // RequestUpdate() has been called since the start of the last small copy.
+    bool has_changed_settings = false;
+    // Held from a read of the record until `tail` has it, so that none is applied after a later
+    // one.
+    FiberMutex record_mutex;
     // How often in sequence it had a gap, but no task.
     int idle_review_count = 0;
+
+    bool HasRequest(TaskKind kind) const { return tasks[kind].request_time.has_value(); }
+    bool HasLargeRequest() const { return HasRequest(kLargeCopy) || HasRequest(kFirstCopy); }
   };
 
   struct TaskQueue {
     size_t max_running_count = 0;
     size_t running_count = 0;
-    std::deque<Entry*> entries;
+    std::map<QueuePosition, Entry*> entries;
   };
 
   Entry& CaptureCommits(const DatabaseCopy& primary) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void RequestTask(Entry& entry, Size size) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void ScheduleTask(Entry& entry, Size size) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void RunQueue(Size size);
-  Status RunTask(Entry& entry, Size size);
-  void FinishTask(Entry& entry, Size size, const Status& status)
+  void RequestTask(Entry& entry, TaskKind kind) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void ScheduleTask(Entry& entry, TaskKind kind) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RunQueue(TaskKind kind);
+  Status RunTask(Entry& entry, TaskKind kind);
+  // Applies the manifest, and a reservation if one is needed, to the record and to `entry.tail`.
+  Result<BackupUpdate> UpdateRecord(Entry& entry);
+  bool NeedsReservation(const Entry& entry) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void FinishTask(Entry& entry, TaskKind kind, const Status& status)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   void CapturePrimaries();
@@ -87,6 +113,8 @@ class BackupService final : public BackupObserver {
   void ReviewEntries();
   // Returns whether the segment was full.
   bool WriteSegment();
+  // Repeats the PUT until it succeeds.
+  void StoreLogObject(SlotNumber slot, const SharedBytes& bytes);
 
   const NodeContext& node_;
   PrimaryManager& primaries_;
@@ -97,15 +125,18 @@ class BackupService final : public BackupObserver {
                              .share_divisor = 32,
                              .excess_threshold = MemoryBudget::Threshold{0},
                              .displaces_cache = false}};
-  // These three are set at the start, and then changed only by WriteSegment().
+  // Set at the start.
   StreamId log_id_;
-  SlotNumber next_slot_ = 0;
   // The next segment starts after it, so that a busy database delays no other.
   DatabaseId last_written_id_;
 
   std::mutex mutex_;
   std::map<DatabaseId, Entry> entries_ ABSL_GUARDED_BY(mutex_);
-  std::array<TaskQueue, 2> queues_ ABSL_GUARDED_BY(mutex_) = {{{64}, {4}}};
+  SlotNumber next_slot_ ABSL_GUARDED_BY(mutex_) = kFirstBackupSlot;
+  uint64_t request_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  // A reservation takes two round trips to each bucket, so this allows about 3,000 a second.
+  std::array<TaskQueue, kTaskKindCount> queues_ ABSL_GUARDED_BY(mutex_) = {
+      {{1024}, {128}, {4}, {4}}};
 };
 
 }  // namespace wakedb

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "log/segment.h"
 #include "storage/generation.h"
 
 namespace wakedb {
@@ -40,9 +41,11 @@ void BackupTail::CaptureCommits(PageStore& pages, MemoryPool& pool) {
   DropFinishedSpans();
 }
 
-bool BackupTail::NeedsLogEntry() const {
+bool BackupTail::NeedsReservation(SlotNumber slot) const {
+  const bool has_expired = !is_abandoned_ && slot >= end_slot_;
   return std::ranges::any_of(spans_, [&](const Span& span) {
-    return span.state == SpanState::kQueued && span.records.front()->epoch > decided_epoch_;
+    return span.state == SpanState::kQueued &&
+           (has_expired || span.records.front()->epoch > decided_epoch_);
   });
 }
 
@@ -51,6 +54,7 @@ void BackupTail::ApplyRecord(const BackupRecord& record, StreamId log_id,
   if (const StorageId previous_id = std::exchange(storage_id_, record.storage_id);
       previous_id != storage_id_) {
     backup_lsn_.reset();
+    sent_run_.reset();
     // B4: what was sent to an earlier backup may have been collected.
     if (previous_id != StorageId() || is_abandoned_) {
       spans_.clear();
@@ -72,13 +76,25 @@ void BackupTail::ApplySnapshot(const BackupRecord& record) {
   DropFinishedSpans();
 }
 
-void BackupTail::TakeRuns(std::vector<std::vector<RecordRef>>& runs, size_t& free_bytes) {
+void BackupTail::TakeRuns(PendingSegment& segment) {
+  // A deleted database gets no further reservation. Its last snapshot has these commits.
+  if (is_abandoned_ && segment.slot >= end_slot_ && std::exchange(has_log_entry_, false))
+    DropFinishedSpans();
+  if (!has_log_entry_ || segment.slot >= end_slot_) return;
+  bool is_run_listed = false;
   for (Span& span : spans_) {
     if (span.state != SpanState::kQueued) continue;
-    if (free_bytes == 0 || !has_log_entry_ || span.records.front()->epoch > decided_epoch_) return;
-    free_bytes -= std::min(free_bytes, span.reservation.GetBytes());
+    if (segment.free_bytes == 0 || span.records.front()->epoch > decided_epoch_) return;
+    segment.free_bytes -= std::min(segment.free_bytes, span.reservation.GetBytes());
+    if (!sent_run_ || sent_run_->last_lsn + 1 != span.first_lsn) {
+      sent_run_ = GetRecordRange(span.records);
+      is_run_listed = false;
+    }
+    sent_run_->last_lsn = span.last_lsn;
+    if (!std::exchange(is_run_listed, true)) segment.stored_runs.emplace_back();
+    segment.stored_runs.back() = *sent_run_;
     span.state = SpanState::kSending;
-    runs.push_back(std::exchange(span.records, {}));
+    segment.runs.push_back(std::exchange(span.records, {}));
   }
 }
 
@@ -97,8 +113,16 @@ bool BackupTail::HasGap() const {
   return !spans_.empty() && (spans_.front().state == SpanState::kMissing || !HasCapturedAll());
 }
 
+bool BackupTail::IsCarriedByLog() const {
+  // The reservation for these spans will show whether a gap precedes them.
+  const bool is_record_unread = !spans_.empty() && storage_id_ == StorageId();
+  return (is_record_unread || HasCapturedAll()) &&
+         std::ranges::count(spans_, SpanState::kMissing, &Span::state) == 0;
+}
+
 BackupProgress BackupTail::GetProgress(WallTime now) const {
-  BackupProgress progress{.lsn = backup_lsn_, .storage_id = storage_id_};
+  BackupProgress progress{
+      .lsn = backup_lsn_, .storage_id = storage_id_, .is_complete = HasCapturedAll() && !HasGap()};
   if (!spans_.empty() && spans_.front().first_commit_time < now)
     progress.lag = now - spans_.front().first_commit_time;
   return progress;

@@ -24,7 +24,7 @@ constexpr int kMaxForkDepth = 4;
 using ObjectSizes = std::map<LayerId, uint64_t>;
 
 void ApplyManifest(const NodeContext& node, const Manifest& manifest,
-                   std::optional<StreamId> log_id, BackupRecord& record) {
+                   const std::optional<SlotReservation>& reservation, BackupRecord& record) {
   const BackupOptions& options = node.options.backup;
   if (FindExclusion(options, manifest.policy)) return record.MarkErased();
   if (!record.IsActive()) {
@@ -46,10 +46,11 @@ void ApplyManifest(const NodeContext& node, const Manifest& manifest,
   settings.transaction_mode = manifest.transaction_mode;
   settings.policy = manifest.policy;
   if (manifest.is_tombstone) record.deletion_time = manifest.GetDeletionTime();
-  if (!log_id || manifest.is_tombstone) return;
-  auto entry = std::ranges::find(record.logs, *log_id, &BackupLogEntry::log_id);
-  if (entry == record.logs.end()) entry = record.logs.insert(entry, {*log_id});
-  entry->epoch = manifest.epoch;
+  if (reservation && !manifest.is_tombstone)
+    ReserveSlots(*reservation, manifest.epoch, node.GetFormatLevel(), record.logs);
+  // Otherwise the write of the next snapshot trims them.
+  if (record.has_snapshot && settings.snapshot.lineage.version >= manifest.snapshot.lineage.version)
+    TrimSlotRanges(manifest, record.GetSnapshotLsn(), node.GetFormatLevel(), record.logs);
 }
 
 // Adds what the history of `manifest` needs after the snapshot `base_version`. It makes no request
@@ -79,8 +80,8 @@ Status AddHistoryObjects(ObjectStore& home, const Manifest& manifest, uint64_t b
 
 }  // namespace
 
-Result<BackupUpdate> BackupUpdater::UpdateSettings(const BackupSubject& subject,
-                                                   std::optional<StreamId> log_id) {
+Result<BackupUpdate> BackupUpdater::UpdateSettings(
+    const BackupSubject& subject, const std::optional<SlotReservation>& reservation) {
   const StoreContext context = MakeBackupContext();
   return RetryUntilDeadline(
       context.deadline, ErrorCode::kUnavailable, [&]() -> Result<BackupUpdate> {
@@ -94,7 +95,7 @@ Result<BackupUpdate> BackupUpdater::UpdateSettings(const BackupSubject& subject,
           const std::string previous_bytes = SerializeValue(record);
           const bool was_active = record.IsActive();
           if (update.manifest) {
-            ApplyManifest(node_, *update.manifest, log_id, record);
+            ApplyManifest(node_, *update.manifest, reservation, record);
           } else if (was_active && !record.cluster.DiffersFrom(node_.options.backup.cluster)) {
             // A node without `backup_store` may have run the whole job.
             ASSIGN_OR_RETURN(record.is_purged, HasPurgeJob(node_, subject.database_id));
@@ -213,6 +214,7 @@ Result<bool> BackupUpdater::CopySnapshot(BackupUpdate& update, Size size, int fo
     record.manifest.snapshot = manifest.snapshot;
     record.manifest.epoch = manifest.epoch;
     if (!has_history) record.manifest.min_retained_version = manifest.snapshot.lineage.version;
+    TrimSlotRanges(manifest, record.GetSnapshotLsn(), node_.GetFormatLevel(), record.logs);
     return Status();
   };
   RETURN_IF_ERROR(UpdateBackup(*store_, update.stored, store_snapshot, MakeBackupContext()));
@@ -275,7 +277,10 @@ Result<bool> BackupUpdater::CopyObjects(const Manifest& manifest, const BackupRe
     // Another node may need the history entry that follows a layer, unless that precedes every
     // epoch.
     const bool has_known_size = has_history || target_id.epoch == 0;
-    transfers.push_back({layer_id, target_id, has_known_size ? size_bytes : 0});
+    const StoredSnapshot& snapshot = manifest.snapshot;
+    const auto layer = std::ranges::find(snapshot.layers, layer_id, &LayerInfo::id);
+    transfers.push_back({layer_id, target_id, has_known_size ? size_bytes : 0,
+                         layer != snapshot.layers.end() ? &*layer : nullptr, snapshot.page_size});
     total_bytes += size_bytes > 0 ? size_bytes : node_.options.storage.upload_part_bytes;
   }
   if (size == Size::kSmall && total_bytes > kMaxSmallBytes) return false;

@@ -38,10 +38,11 @@ class BackupUpdater {
 
   BackupUpdater(const NodeContext& node, Catalog& catalog) : node_(node), catalog_(catalog) {}
 
-  // B6: starts or erases the backup, stores the settings and a deletion, and adds an entry for
-  // `log_id` (B3).
-  Result<BackupUpdate> UpdateSettings(const BackupSubject& subject,
-                                      std::optional<StreamId> log_id = std::nullopt);
+  // B6: starts or erases the backup, stores the settings and a deletion, and `reservation`
+  // (B3).
+  Result<BackupUpdate> UpdateSettings(
+      const BackupSubject& subject,
+      const std::optional<SlotReservation>& reservation = std::nullopt);
 
   // B1: copies the snapshot of `update.manifest`, and the history since the backup's snapshot.
   // Returns false, without a change, if that is too much for `size`.

@@ -3,7 +3,9 @@
 #include "base/metrics.h"
 #include "database/backup/backup_record.h"
 #include "runtime/sync.h"
+#include "storage/layer/block_format.h"
 #include "storage/layer_key.h"
+#include "storage/page.h"
 #include "storage/transfer_limits.h"
 
 namespace wakedb {
@@ -12,6 +14,20 @@ namespace {
 constexpr size_t kTransferConcurrency = 4;
 // Copying a smaller object again costs about as much as a check for it.
 constexpr uint64_t kMinCheckedBytes = 256 * kKiB;
+
+Status VerifyLayer(const LayerInfo& layer, uint32_t page_size, std::string_view bytes) {
+  const ByteRange index_range{layer.size_bytes - layer.index_size_bytes, layer.index_size_bytes};
+  ASSIGN_OR_RETURN(const LayerIndex index,
+                   LayerIndex::DecodeIndex(layer, page_size, SliceBytes(bytes, index_range)));
+  for (uint32_t block_number = 0; block_number < index.GetBlockCount(); ++block_number) {
+    const ByteRange range = index.GetByteRange(block_number, block_number + 1);
+    if (!HasValidChecksum(index.GetFingerprint(), block_number, SliceBytes(bytes, range))) {
+      return MakeError(ErrorCode::kCorrupt, "block {} of layer {} is damaged", block_number,
+                       MakeLayerKey(layer.id));
+    }
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -47,6 +63,12 @@ Status TransferLayer(ObjectStore& source, ObjectStore& target, const LayerTransf
   if (object.HasError(ErrorCode::kNotFound) || (object && object->bytes.size() != size_bytes))
     return MakeError(ErrorCode::kCorrupt, "layer {} is missing or truncated", source_key);
   RETURN_IF_ERROR(object);
+  if (transfer.layer != nullptr) {
+    Status verified;
+    RunCpuTask(size_bytes,
+               [&] { verified = VerifyLayer(*transfer.layer, transfer.page_size, object->bytes); });
+    RETURN_IF_ERROR(verified);
+  }
   // Later damage to the source must not replace a good copy.
   const auto etag = target.PutObject(target_key, ShareBytes(std::move(object->bytes)),
                                      PutCondition::RequireAbsent(), make_context());

@@ -11,10 +11,13 @@ struct LayerTransfer {
   LayerId target_id;
   // The prefix of the object to copy. 0 copies all of it, which costs a LIST.
   uint64_t size_bytes = 0;
+  // If set, the checksums of the layer's index and blocks are verified.
+  const LayerInfo* layer = nullptr;
+  uint32_t page_size = 0;
 };
 
-// Copies a layer or history object unless `target` has it, with a buffer from `pool`. A missing or
-// truncated source is kCorrupt.
+// Copies a layer or history object unless `target` has it, with a buffer from `pool`. A missing,
+// truncated or damaged source is kCorrupt.
 Status TransferLayer(ObjectStore& source, ObjectStore& target, const LayerTransfer& transfer,
                      MemoryPool& pool);
 

@@ -75,9 +75,8 @@ Result<std::optional<std::string>> FindReplacementDefect(const NodeContext& node
   }
   ASSIGN_OR_RETURN(const BackupPoint last,
                    FindBackupPoint(node, {original.name, original.database_id}, context.deadline));
-  if (replacement.lsn >= last.GetCommit().lsn) return std::nullopt;
-  return fmt::format("lacks the commits from LSN {} to {}", replacement.lsn + 1,
-                     last.GetCommit().lsn);
+  if (replacement.lsn >= last.GetLastLsn()) return std::nullopt;
+  return fmt::format("lacks the commits from LSN {} to {}", replacement.lsn + 1, last.GetLastLsn());
 }
 
 Status CheckIsReplaced(const NodeContext& node, Catalog& catalog, const BackupRecord& original) {

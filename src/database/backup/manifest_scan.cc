@@ -4,9 +4,11 @@
 #include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <map>
 
 #include "base/checksum.h"
+#include "cluster/placement.h"
 #include "database/collection/object_scan.h"
 #include "database/collection/stream_collection.h"
 #include "runtime/backoff.h"
@@ -21,8 +23,9 @@ constexpr size_t kReadConcurrency = 16;
 
 class ManifestScan {
  public:
-  ManifestScan(const NodeContext& node, OwnerControl& control, BackupService& backups)
-      : node_(node), control_(control), backups_(backups) {}
+  ManifestScan(const NodeContext& node, ObjectStore& store, OwnerControl& control,
+               BackupService& backups)
+      : node_(node), store_(store), control_(control), backups_(backups) {}
 
   void RunPasses() {
     const BackupOptions& options = node_.options.backup;
@@ -49,9 +52,32 @@ class ManifestScan {
   // Gets a key without the prefix. Returns false if the next pass must repeat it.
   using Handler = Result<bool> (ManifestScan::*)(const std::string&);
 
+  bool HasServingNode(const ObjectStore& store) const {
+    return std::ranges::any_of(node_.membership.ListNodes(), [&](const NodeStatus& peer) {
+      return peer.IsServing() && &node_.stores.GetStore(peer.node->region) == &store;
+    });
+  }
+
+  // A bucket without a serving node is scanned by the nodes that can substitute for one of its
+  // regions, which shows that they reach it, or else by all nodes.
+  bool IsAssigned(const std::string& prefix) const {
+    if (&store_ == &node_.GetLocalStore()) return IsScanAssignedToNode(node_, prefix);
+    if (HasServingNode(store_)) return false;
+    const auto is_for_bucket = [&](const FailoverOffer& offer) {
+      return &node_.stores.GetStore(offer.region) == &store_;
+    };
+    std::vector<std::string> node_ids;
+    for (const NodeStatus& peer : node_.membership.ListNodes()) {
+      if (peer.IsServing() && std::ranges::any_of(peer.failover_offers, is_for_bucket))
+        node_ids.push_back(peer.node->id);
+    }
+    return node_ids.empty() ? IsScanAssignedToNode(node_, prefix, /*is_cluster_wide=*/true)
+                            : *SelectPlacement(node_ids, prefix) == node_.GetLocalNode().id;
+  }
+
   Status ScanPrefix(const std::string& prefix, Handler handle_object) {
     std::optional<Versions>& versions = versions_by_prefix_[prefix];
-    if (!IsScanAssignedToNode(node_, prefix)) {
+    if (!IsAssigned(prefix)) {
       versions.reset();
       return {};
     }
@@ -59,9 +85,8 @@ class ManifestScan {
     if (is_first_pass) versions.emplace();
     absl::flat_hash_set<uint64_t> listed_keys;
     for (std::string cursor;;) {
-      ASSIGN_OR_RETURN(
-          const ObjectListing listing,
-          node_.GetLocalStore().ListObjects(prefix, cursor, kListPageSize, MakeScanContext()));
+      ASSIGN_OR_RETURN(const ObjectListing listing,
+                       store_.ListObjects(prefix, cursor, kListPageSize, MakeScanContext()));
       std::vector<const ObjectInfo*> changed;
       for (const ObjectInfo& object : listing.objects) {
         const uint64_t key = ComputeChecksum(object.key);
@@ -93,26 +118,26 @@ class ManifestScan {
 
   // Once a name is reused, its manifest no longer shows the deletion.
   Result<bool> HandleDeletedManifest(const std::string& name_and_id) {
-    ASSIGN_OR_RETURN(
-        const std::optional<Manifest> manifest,
-        ReadDeletedManifest(node_.GetLocalStore(),
-                            std::string(kDeletedManifestPrefix) + name_and_id, MakeScanContext()));
+    ASSIGN_OR_RETURN(const std::optional<Manifest> manifest,
+                     ReadDeletedManifest(store_, std::string(kDeletedManifestPrefix) + name_and_id,
+                                         MakeScanContext()));
     return !manifest || RequestUpdate(name_and_id.substr(0, name_and_id.find('/')), *manifest);
   }
 
   Result<bool> HandleManifest(const std::string& name) {
-    ASSIGN_OR_RETURN(const VersionedManifest stored,
-                     ReadManifest(node_.GetLocalStore(), name, MakeScanContext()));
+    ASSIGN_OR_RETURN(const VersionedManifest stored, ReadManifest(store_, name, MakeScanContext()));
     const Manifest& manifest = stored.manifest;
     // A location hint, or the bucket that a database is leaving or has left.
     if (manifest.relocation || manifest.database_id == DatabaseId() ||
         (manifest.is_tombstone && manifest.location_hint))
       return true;
     if (!RequestUpdate(name, manifest)) return false;
-    // The collector of a failed owner's stream finds only the databases with a record in it.
     const std::optional<Owner>& owner = manifest.owner;
-    if (!owner || manifest.GetLastLsn() == manifest.snapshot.commit.lsn ||
-        FindExclusion(node_.options.backup, manifest.policy))
+    if (!owner || FindExclusion(node_.options.backup, manifest.policy)) return true;
+    // The collector of a failed owner's stream runs on a node of that stream's bucket, and finds
+    // only the databases with a record in it.
+    if (manifest.GetLastLsn() == manifest.snapshot.commit.lsn &&
+        HasServingNode(node_.stores.GetStore(owner->region)))
       return true;
     if (!node_.membership.IsStreamAbandoned(owner->region, owner->node_id, owner->stream_id,
                                             GetTime() + node_.options.request_timeout))
@@ -124,6 +149,7 @@ class ManifestScan {
   static StoreContext MakeScanContext() { return MakeBackupContext(StorePriority::kBackground); }
 
   const NodeContext& node_;
+  ObjectStore& store_;
   OwnerControl& control_;
   BackupService& backups_;
   // Absent for the partitions of other nodes.
@@ -134,8 +160,11 @@ class ManifestScan {
 }  // namespace
 
 void StartManifestScan(const NodeContext& node, OwnerControl& control, BackupService& backups) {
-  SpawnFiberOnAnyWorker([&] { ManifestScan(node, control, backups).RunPasses(); },
-                        {WorkClass::kBackground});
+  // The outage of one bucket must not delay the scan of another.
+  for (ObjectStore* const store : node.stores.GetDistinctStores()) {
+    SpawnFiberOnAnyWorker([&, store] { ManifestScan(node, *store, control, backups).RunPasses(); },
+                          {WorkClass::kBackground});
+  }
 }
 
 }  // namespace wakedb
