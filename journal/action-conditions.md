@@ -50,6 +50,6 @@ One seed in eight runs jobs of every kind on three databases, and cancels most. 
 | Source | Seeds | Failed |
 |---|---|---|
 | Before the fixes | 200 | 21: 4 deleted with protection, 13 deleted without a cause, 4 patched by a job that had ended or did not match |
-| After them | 3,500 | 0 |
+| After them, in three revisions | 5,000 | 0 |
 
 `simulation.detects_unchecked_selector` keeps one of the old rules in CI.
