@@ -3,6 +3,7 @@ import SqliteTransaction from "knex/lib/dialects/sqlite3/execution/sqlite-transa
 import SqliteClient from "knex/lib/dialects/sqlite3/index.js";
 import { Connection } from "./connection.js";
 import { OptionalResult } from "./optional-result.js";
+import { InvalidValueError } from "./values.js";
 
 /** Knex's own commit() resolves after a failure, which only `executionPromise` reports. */
 class CheckedTransaction extends SqliteTransaction {
@@ -49,6 +50,7 @@ export class WakedbClient extends SqliteClient {
     try {
       return await super._query(connection, query);
     } catch (error) {
+      if (error instanceof InvalidValueError) throw error;
       if (!isSqlError(error)) {
         connection.__knex__disposed = error;
       } else if (query.sql === "COMMIT;") {

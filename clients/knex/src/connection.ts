@@ -1,12 +1,26 @@
 import * as hrana from "@libsql/hrana-client";
+import { decodeInteger, decodeRows, encodeValue, type Row } from "./values.js";
 
 /** As in the package sqlite3, `this` has the counts of a successful statement. */
 type Callback = (
-  this: { lastID: number; changes: number } | undefined,
+  this: { lastID: number | bigint; changes: number } | undefined,
   error: unknown,
-  rows?: hrana.Row[],
+  rows?: Row[],
 ) => void;
-type Arguments = [callback?: Callback] | [values: hrana.InValue[] | undefined, callback?: Callback];
+
+/** The package sqlite3 takes values as one array, as one object of names, or as arguments. */
+function createStatement(sql: string, values: unknown[]): hrana.Stmt {
+  const statement = new hrana.Stmt(sql);
+  const [first] = values;
+  if (values.length === 1 && first && Object.getPrototypeOf(first) === Object.prototype) {
+    for (const [name, value] of Object.entries(first)) statement.bindName(name, encodeValue(value));
+    return statement;
+  }
+  const isList = values.length === 1 && (first === undefined || Array.isArray(first));
+  return statement.bindIndexes(
+    Array.from(isList ? ((first ?? []) as unknown[]) : values, encodeValue),
+  );
+}
 
 /** One stream, with the methods of the package sqlite3 that Knex and `pool.afterCreate` use. */
 export class Connection {
@@ -21,23 +35,23 @@ export class Connection {
       ? hrana.openHttp(hranaHttpUrl, authToken)
       : hrana.openWs(hranaWsUrl ?? url, authToken);
     this.stream = this.client.openStream();
+    this.stream.intMode = "bigint";
   }
 
   isClosed(): boolean {
-    return this.stream.closed;
+    // A client whose WebSocket has closed leaves its streams open.
+    return this.client.closed || this.stream.closed;
   }
 
-  all(sql: string, ...args: Arguments): void {
-    const values = Array.isArray(args[0]) ? args[0] : [];
-    const callback = typeof args[0] === "function" ? args[0] : args[1];
-    this.executeStatement(sql, values).then(
-      ({ lastInsertRowid, affectedRowCount: changes, rows }) =>
-        callback?.call({ lastID: Number(lastInsertRowid), changes }, null, rows),
+  all(sql: string, ...args: unknown[]): void {
+    const callback = typeof args.at(-1) === "function" ? (args.pop() as Callback) : undefined;
+    this.executeStatement(sql, args).then(
+      ({ counts, rows }) => callback?.call(counts, null, rows),
       (error: unknown) => this.reportError(error, callback),
     );
   }
 
-  run(sql: string, ...args: Arguments): void {
+  run(sql: string, ...args: unknown[]): void {
     this.all(sql, ...args);
   }
 
@@ -54,8 +68,10 @@ export class Connection {
   }
 
   // These turn the exception of a closed stream into a rejection.
-  private async executeStatement(sql: string, values: hrana.InValue[]) {
-    return await this.stream.query([sql, values]);
+  private async executeStatement(sql: string, values: unknown[]) {
+    const result = await this.stream.query(createStatement(sql, values));
+    const lastID = decodeInteger(result.lastInsertRowid ?? 0n);
+    return { counts: { lastID, changes: result.affectedRowCount }, rows: decodeRows(result) };
   }
 
   private async executeScript(sql: string) {

@@ -1,7 +1,8 @@
 // @wakedb/knex has its own connection class. Knex's values, counts, schema changes, nested transactions and
-// `pool.afterCreate` must work on it as on sqlite3. With STOCK_KNEX=1, @libsql/sqlite3 gives the same results.
-// Bug id: client-300.
+// `pool.afterCreate` must work on it as on sqlite3.
+// Bug id: client-300, client-503, client-603.
 import assert from "node:assert/strict";
+import { promisify } from "node:util";
 import { createDatabase } from "../support/client_helpers.js";
 import { reportVerdict, startCluster } from "../support/harness.js";
 import { createKnex } from "../support/knex.js";
@@ -28,7 +29,7 @@ for (const scheme of ["http", "ws"]) {
   await knex.schema.alterTable("items", (table) => table.dropColumn("unused"));
   assert.deepEqual(await knex("items").pluck("value"), [
     ...["text", 1.5, 7, 1, 5],
-    Uint8Array.of(1).buffer,
+    Buffer.from([1]),
     null,
   ]);
   assert.equal(await knex("items").where("id", ">", 2).update({ value: 0 }), 5);
@@ -44,6 +45,27 @@ for (const scheme of ["http", "ws"]) {
     assert.deepEqual({ ...row }, { value: "new" });
   });
   assert.deepEqual(await knex("items").pluck("value"), ["text", "new"]);
+  assert.deepEqual(
+    await knex.raw("SELECT 'x', 0, typeof(?) AS type, 9007199254740993 AS __proto__", [5]),
+    [
+      Object.fromEntries([
+        ["'x'", "x"],
+        ["0", 0],
+        ["type", "integer"],
+        ["__proto__", 9007199254740993n],
+      ]),
+    ],
+  );
+  await knex.transaction(async (transaction) => {
+    await assert.rejects(transaction("items").insert({ value: Infinity }), /cannot bind/);
+    await transaction("items").insert({ value: "last" });
+  });
+  const connection = await knex.client.acquireConnection();
+  for (const args of [[1, 2], [[1, 2]], [{ ":a": 1, ":b": 2 }]]) {
+    const selectRows = promisify(connection.all).bind(connection);
+    assert.deepEqual(await selectRows("SELECT :a - :b AS value", ...args), [{ value: -1 }]);
+  }
+  await knex.client.releaseConnection(connection);
   await knex.destroy();
 }
 reportVerdict(false, "every result is as expected");

@@ -1,5 +1,6 @@
-// With @wakedb/knex, a column named "length" has the number of result columns instead of its value, and the first of
-// two columns with one name wins. CONTROL=1 gives these columns other names in the queries.
+// With @wakedb/knex, a column named "length" must have its value, and the last of two columns with one name must win.
+// CONTROL=1 gives these columns other names in the queries.
+// Bug id: client-503.
 import { createDatabase } from "../support/client_helpers.js";
 import { IS_CONTROL, reportVerdict, requirePackage, startCluster } from "../support/harness.js";
 
