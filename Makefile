@@ -34,7 +34,7 @@ package: tarball
 	scripts/install-dependencies package
 	cpack --config build/$(PRESET)/CPackConfig.cmake -B build/packages
 	rm -r build/packages/_CPack_Packages
-	npm pack --workspace clients/knex --workspace clients/typescript --pack-destination build/packages
+	npm pack $(addprefix --workspace ,$(wildcard clients/*)) --pack-destination build/packages
 
 typescript:
 	scripts/install-dependencies test

@@ -130,6 +130,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Resuming HTTP streams](stream-resumption.md)
 - [One state machine for a stream](stream-state.md)
 - [A stream's state in its URL](stream-urls.md)
+- [Faults of drivers: what a node corrects, and what needs a wrapper](driver-wrappers.md)
 - [Options in the base URL](base-url-options.md)
 - [Requests of over 300 s](long-requests.md)
 - [Cancelling requests](cancellation.md)

@@ -16,3 +16,9 @@ the same requests in both.
 | Return a baton despite the `close` | The driver discards its baton after a successful `close`. |
 | Fail the `close`, or refuse its request, while the stream has PRAGMA values | The driver throws. That breaks the usual migration: the PRAGMA, one script or transaction, and the opposite PRAGMA. |
 | Keep the values in `base_url` | The node did not know its client's URL. It now requires `public_url`. |
+
+## Below format level 4
+
+The argument for this bug and [client-113](client-113-failed-request-loses-session-token.md) was checked again. The state could go into a part of the URL that 0.3.0 ignores, if there were one: both drivers append their endpoint to the URL, which rules out a query.
+It would not help. A node of 0.3.0 that serves a request starts a stream without the state, and its null `base_url` leaves an outdated one in the driver. So no change to newer nodes fixes a cluster that has such a node.
+An upgrade from 0.4.0 is at level 4 throughout, unless `max_format_level` holds it lower. `@wakedb/serverless` makes its next read linearizable after any failure, so it needs no URL for its commit token. PRAGMA values and counters still do.

@@ -40,4 +40,21 @@ with the same bytes, so it applies only to write transactions of this driver, wh
 | All its waits, 10 min (`max_libsql_wait_time`) | Added, because an application that writes without pauses looks like a bulk load. |
 | A second `BEGIN` | Added. It shows that the application expects no transaction, and it came soon in both episodes of a recorded history. |
 
-A `COMMIT` passes at any time. The node logs `libsql_transaction_lost` for every such transaction that its client does not end. A read transaction has no bound: its later reads use its old snapshot.
+A `COMMIT` passes at any time. The node logs `libsql_transaction_lost` for every such transaction that its client does not end.
+
+## Reads
+
+A transaction that had not written had no bound, so an application could read one old snapshot for as long as it kept reading. It now has the same two limits.
+
+| At the limit | Assessment |
+|---|---|
+| Roll it back, like a write transaction | It fails a slow report on a database that nobody writes. |
+| A maximum age from the start, without counting pauses | It fails a correct export that reads for longer beside a writer. |
+| Require a current snapshot from then on | Chosen. The primary already checks a snapshot's age, so only a read that would be stale gets 400. |
+
+The cost: a correct read transaction of `libsql` that pauses for over 10 s beside a writer fails. Test: `StreamUrlTest.ReadTransactionOfLibsqlServesNoOldSnapshotAfterItsPauses`.
+
+## The wrapper
+
+The argument above holds for the stock driver. [`@wakedb/libsql`](../driver-wrappers.md) repeats a failed `ROLLBACK` before any later call, so it has neither the loss nor the stale reads.
+Test: `drivers/libsql-wrapper-repeats-rollback-and-keeps-limit.js`.

@@ -25,3 +25,11 @@ That setting was rejected too, from reading the driver. After the failed `fetch(
 A node that refuses them breaks that connection permanently, and one that stops refusing commits the rest of a queue.
 
 That was wrong. The driver takes `inTransaction` from each response, so such a program gets one more error, and then sends its `ROLLBACK`.
+
+## Statements behind a failed BEGIN
+
+If the `BEGIN` reaches no node, the cluster has received nothing, and the next request is an ordinary autocommit statement (`open/driver-02`). No node can fix that.
+If a node refuses the `BEGIN`, it could mark the URL. But `transaction()` sends no `ROLLBACK` after a failed `BEGIN`, so one 429 would fail all later statements of a correct program until its next transaction.
+
+Only the client knows which statements were queued before their caller saw the error. [`@wakedb/serverless`](../driver-wrappers.md) rejects those, and also the queue behind a request that has lost its transaction, which needs no stream URL.
+Test: `drivers/serverless-wrapper-keeps-results-and-transactions-whole.js`.

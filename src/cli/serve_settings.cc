@@ -102,7 +102,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("http_io_timeout", node.http.io_timeout, "Limit on each read or write inside a request."),
     BindSetting("max_request_bytes", hrana.max_request_bytes, "Size of a SQL request body or WebSocket message. At most 63MiB."),
     BindSetting("stream_idle_timeout", hrana.stream_idle_timeout, "An HTTP stream or WebSocket cursor unused for this long is closed."),
-    BindSetting("max_libsql_pause_time", hrana.max_libsql_pause_time, "Sum of the pauses between the requests of a write transaction of the libsql driver. It bounds the writes that are lost after a ROLLBACK has reached no node."),
+    BindSetting("max_libsql_pause_time", hrana.max_libsql_pause_time, "Sum of the pauses between the requests of a transaction of the libsql driver. It bounds the lost writes and stale reads after a ROLLBACK has reached no node."),
     BindSetting("max_libsql_wait_time", hrana.max_libsql_wait_time, "The same for all the time between its requests."),
     BindSetting("max_streams", hrana.max_streams, "Open HTTP and WebSocket streams."),
     BindSetting("max_stored_sql_bytes", hrana.max_stored_sql_bytes, "Stored SQL of all streams and connections."),

@@ -34,7 +34,8 @@ void LingerBeforeClose(ServerConnection& connection) {
 
 // `request_headers` is empty if the request's head is incomplete.
 void RejectRequest(ServerConnection& connection, int status, ErrorCode code,
-                   std::string_view message, std::span<const HttpHeaderView> request_headers = {}) {
+                   std::string_view message, std::span<const HttpHeaderView> request_headers = {},
+                   uint64_t request_id = 0) {
   RegisterCounter("wakedb_http_rejected_requests_total", "Requests rejected before any handler.",
                   {{"status", std::to_string(status)}})
       .Increment();
@@ -44,6 +45,7 @@ void RejectRequest(ServerConnection& connection, int status, ErrorCode code,
                      {{{"Content-Type", "application/json"},
                        {"Content-Length", std::to_string(body.size())},
                        {"Connection", "close"}}});
+  AppendRequestId(response, request_id);
   AppendCorsHeaders(response, connection.cors_allowed_origins, request_headers);
   if (status == 503) AppendHeader(response, "Retry-After", "1");
   response.append("\r\n").append(body);
@@ -142,11 +144,13 @@ void CancelAbandonedRequest(const HttpServerOptions& options, ServerConnection& 
     connection.stop_source.request_stop();
 }
 
-// Returns when the request needs its next interim response. Only fetch() sends Sec-Fetch-Mode, and
-// some other clients take an interim response for the final one.
+// Returns when the request needs its next interim response. Some clients other than fetch() take
+// it for the final one. A browser, which sends Sec-Fetch-Site, needs none, and nginx resets its
+// HTTP/2 stream after one.
 TimePoint GetProgressTime(const HttpServerOptions& options, const MessageHead& head) {
   const bool needs_progress = options.progress_interval > Duration::zero() && !head.is_http_1_0 &&
-                              FindHeader(head.headers, "Sec-Fetch-Mode");
+                              IsFromFetch(head.headers) &&
+                              !FindHeader(head.headers, "Sec-Fetch-Site");
   return needs_progress ? GetTime() + options.progress_interval : kNoDeadline;
 }
 
@@ -195,7 +199,8 @@ bool RunExchange(ServerState& state, ServerConnection& connection, ServerExchang
     exchange.SendResponse(204, kPreflightHeaders, "");
   } else if (state.is_stopped) {
     --running_handler_count;
-    RejectRequest(connection, 503, ErrorCode::kUnavailable, "the server has stopped", head.headers);
+    RejectRequest(connection, 503, ErrorCode::kUnavailable, "the server has stopped", head.headers,
+                  head.id);
     return false;
   } else {
     RunHandler(state, connection, exchange);

@@ -102,6 +102,10 @@ bool WaitForDisconnect(Socket& socket);
 // Runs on the connection's worker. Returning without a response closes the connection.
 using HttpHandler = std::function<void(HttpExchange&)>;
 
+// Returns the size of the first part of `bytes`, which is at most `max_size`. A split is not next
+// to a single line end, so that a body of JSON lines that is truncated there is malformed.
+size_t FindPartSize(std::string_view bytes, size_t max_size);
+
 struct HttpServerOptions {
   Address address;
   // Null serves plain HTTP.

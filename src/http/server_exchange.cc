@@ -29,7 +29,7 @@ std::unexpected<Error> MakeNotWritableError() {
 
 Status WriteInParts(std::string_view bytes, const auto& write_part) {
   do {
-    const std::string_view part = bytes.substr(0, kMaxWriteSize);
+    const std::string_view part = bytes.substr(0, FindPartSize(bytes, kMaxWriteSize));
     RETURN_IF_ERROR(write_part(part));
     bytes.remove_prefix(part.size());
   } while (!bytes.empty());
@@ -81,6 +81,8 @@ std::string_view GetDateHeaderLine() {
   return {line.data(), line.size()};
 }
 
+}  // namespace
+
 void AppendRequestId(std::string& head, uint64_t id) {
   if (id == 0) return;
   constexpr std::string_view kLine = "Wakedb-Request-Id: 0000000000000000\r\n";
@@ -88,7 +90,10 @@ void AppendRequestId(std::string& head, uint64_t id) {
   for (char* digit = &head.back() - 2; id != 0; id /= 16) *digit-- = "0123456789abcdef"[id % 16];
 }
 
-}  // namespace
+size_t FindPartSize(std::string_view bytes, size_t max_size) {
+  if (bytes.size() <= max_size) return bytes.size();
+  return bytes.substr(max_size - 1, 2).contains('\n') ? max_size - 2 : max_size;
+}
 
 std::string FormatErrorBody(ErrorCode code, std::string_view message) {
   return fmt::format(R"({{"code":"{}","message":"{}"}})", GetErrorCodeName(code), message);
@@ -153,6 +158,8 @@ Status ServerExchange::BeginBodyRead() {
 
 void ServerExchange::SendInterimResponse() {
   if (response_state_ != ResponseState::kNotStarted || !IsBodyComplete()) return;
+  // nginx relays all later bytes as the body of this response, until the connection closes.
+  keep_alive_ = false;
   is_writing_interim_response_ = true;
   std::ignore = RecordWrite(
       connection_.socket->WriteBytes("HTTP/1.1 102 Processing\r\n\r\n", GetIoDeadline()),
@@ -262,7 +269,11 @@ void ServerExchange::PrepareResponse(int status, std::span<const HttpHeaderView>
     head.append("Content-Length: ").append(fmt::format_int(*content_length).c_str()).append("\r\n");
   }
   if (is_response_chunked_) head.append("Transfer-Encoding: chunked\r\n");
-  if (!keep_alive_) head.append("Connection: close\r\n");
+  if (!keep_alive_) {
+    // After "Connection: close", Node's fetch() takes a broken connection for the last chunk.
+    const bool needs_last_chunk = is_response_chunked_ && IsFromFetch(request_.headers);
+    head.append(needs_last_chunk ? "Keep-Alive: timeout=0\r\n" : "Connection: close\r\n");
+  }
   if (keep_alive_ && is_http_1_0) head.append("Connection: keep-alive\r\n");
   head.append("\r\n");
 }

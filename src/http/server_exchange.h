@@ -50,6 +50,13 @@ std::string FormatErrorBody(ErrorCode code, std::string_view message);
 
 // Replaces `head` with the status line, Date and `headers`, without the final empty line.
 void FormatResponseHead(std::string& head, int status, std::span<const HttpHeaderView> headers);
+// Appends the header Wakedb-Request-Id, unless `id` is zero.
+void AppendRequestId(std::string& head, uint64_t id);
+
+// Only fetch() and browsers send this header.
+inline bool IsFromFetch(std::span<const HttpHeaderView> headers) {
+  return FindHeader(headers, "Sec-Fetch-Mode").has_value();
+}
 
 // The exchange for the request whose head `connection.reader` has just read.
 class ServerExchange final : public HttpExchange {

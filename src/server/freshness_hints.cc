@@ -7,6 +7,7 @@
 #include "base/decimal.h"
 #include "server/json_writer.h"
 #include "server/text.h"
+#include "sql/argument_order_guard.h"
 #include "sql/statement_kind.h"
 #include "sql/tokenizer.h"
 
@@ -15,12 +16,6 @@ namespace {
 
 bool IsTransactionControl(Token keyword) {
   return keyword == "BEGIN" || keyword == "COMMIT" || keyword == "END" || keyword == "ROLLBACK";
-}
-
-// @tursodatabase/serverless appends it to each cursor.
-bool IsAutocommitProbe(const Step& step) {
-  return step.sql == "SELECT 1" && !step.returns_rows && step.condition.size() == 1 &&
-         step.condition.front().kind == ConditionTerm::Kind::kIsAutocommit;
 }
 
 // Accepts the time of any clock, however wrong.

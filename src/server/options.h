@@ -23,7 +23,7 @@ struct HranaOptions {
   Duration stream_idle_timeout = 60s;
   // The node copies it from DatabaseOptions.
   Duration idle_transaction_timeout = 5s;
-  // Limits on the time that a write transaction of the libsql driver waits for its client: in
+  // Limits on the time that a transaction of the libsql driver waits for its client: in
   // pauses, and in total. See LibsqlTransactionLimit.
   Duration max_libsql_pause_time = 10s;
   Duration max_libsql_wait_time = 10min;

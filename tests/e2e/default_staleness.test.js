@@ -3,7 +3,7 @@ import { on, once } from "node:events";
 import { test } from "node:test";
 
 import { createClient } from "@libsql/client";
-import { connect } from "@tursodatabase/serverless";
+import { connect } from "@wakedb/serverless";
 import WebSocket from "ws";
 
 import { createDatabase, getDatabaseUrl, openClient, selectValue } from "./support/api.js";

@@ -206,6 +206,39 @@ TEST(HttpServer, ClosesTheConnectionIfAnErrorFollowsTheStartOfAResponse) {
       });
 }
 
+TEST(HttpServer, NeverTellsFetchThatAChunkedBodyEndsWithItsConnection) {
+  RunWithServer([](HttpServer&) {
+    const std::string head = "PUT /stream HTTP/1.1\r\nHost: h\r\nConnection: close\r\n";
+    EXPECT_THAT(ExchangeBytes(head + "\r\n"), HasSubstr("chunked\r\nConnection: close\r\n"));
+    EXPECT_THAT(ExchangeBytes(head + "Sec-Fetch-Mode: cors\r\n\r\n"),
+                EndsWith("chunked\r\nKeep-Alive: timeout=0\r\n\r\n0\r\n\r\n<EOF>"));
+  });
+}
+
+TEST(HttpServer, RefusalAfterADrainHasARequestId) {
+  RunWithServer(
+      [](HttpServer& server) {
+        const std::string request = "GET / HTTP/1.1\r\nHost: h\r\n\r\n";
+        const auto socket = ConnectAndSend(request);
+        EXPECT_THAT(ReadFor(*socket, 1s), StartsWith("HTTP/1.1 200"));
+        server.DrainConnections(GetTime() + 1s);
+        ASSERT_OK(socket->WriteBytes(request, kNoDeadline));
+        EXPECT_THAT(ReadFor(*socket, 1s),
+                    AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("Wakedb-Request-Id: ")));
+      },
+      {.sends_request_id = true});
+}
+
+TEST(HttpServer, SplitsNoBodyNextToALineEnd) {
+  const std::string_view body = "{first}\n{second}\n";
+  for (size_t max_size = 4; max_size < body.size(); ++max_size) {
+    const size_t size = FindPartSize(body, max_size);
+    EXPECT_THAT(size, AllOf(testing::Le(max_size), testing::Ge(max_size - 2)));
+    EXPECT_FALSE(body.substr(size - 1, 2).contains('\n')) << max_size;
+  }
+  EXPECT_EQ(FindPartSize(body, body.size()), body.size());
+}
+
 TEST(HttpServer, SendsOnlyCompleteBodiesToHttp10) {
   RunWithServer([](HttpServer&) {
     EXPECT_THAT(ExchangeBytes("PUT /stream HTTP/1.0\r\nContent-Length: 2\r\n\r\nab"),
@@ -479,7 +512,12 @@ TEST(HttpServer, SendsInterimResponsesOnlyToFetch) {
   const std::string fetch_request = "GET /slow HTTP/1.1\r\nHost: h\r\nSec-Fetch-Mode: cors\r\n\r\n";
   RunWithServer(
       [&](HttpServer&) {
-        EXPECT_EQ(ExchangeBytes(fetch_request), interim + interim + response);
+        EXPECT_THAT(ExchangeBytes(fetch_request),
+                    AllOf(StartsWith(interim + interim + "HTTP/1.1 200"),
+                          EndsWith("Connection: close\r\n\r\n<EOF>")));
+        EXPECT_EQ(ExchangeBytes("GET /slow HTTP/1.1\r\nHost: h\r\nSec-Fetch-Mode: cors\r\n"
+                                "Sec-Fetch-Site: cross-site\r\n\r\n"),
+                  response);
         EXPECT_EQ(ExchangeBytes("GET /slow HTTP/1.1\r\nHost: h\r\n\r\n"), response);
         EXPECT_THAT(ExchangeBytes("GET /slow HTTP/1.0\r\nSec-Fetch-Mode: cors\r\n\r\n"),
                     StartsWith("HTTP/1.1 200"));

@@ -97,6 +97,10 @@ TEST(PublicUrlTest, IsNeverHttpForAClientOfHttps) {
                  ErrorCode::kInvalidArgument, "public_url");
     EXPECT_EQ(FindPublicUrl({.public_url = "https://a"}, {{host, header}}), "https://a");
   }
+  const HttpHeaderView plain_header = {"Forwarded", "host=httpserver;proto=http"};
+  EXPECT_EQ(FindPublicUrl({}, {{host, plain_header}}), "http://db:81");
+  const HttpHeaderView quoted_header = {"Forwarded", "for=a, for=b; Proto=\"https\""};
+  EXPECT_EQ(FindPublicUrl({}, {{host, quoted_header}}), "https://db:81");
   for (const std::string_view invalid_host : {"", "a@b", "a/b", "a\"b"})
     EXPECT_EQ(FindPublicUrl({}, {{{"Host", invalid_host}}}), "");
 }
@@ -345,6 +349,45 @@ TEST_F(StreamUrlTest, WriteTransactionOfLibsqlHasLimitedWaits) {
     extra_headers.clear();
     EXPECT_EQ(measure_lifetime(kInsert, 0ms, 500ms), 60);
     EXPECT_EQ(CountRows(), 0);
+  });
+}
+
+TEST_F(StreamUrlTest, PausesOfLibsqlEndWithTheirTransaction) {
+  options.hrana.max_libsql_pause_time = 3s;
+  RunWithNodes([&] {
+    UseLibsql();
+    ExpectCode("ok", {"BEGIN"});
+    const auto run_transaction = [&](const std::string& end_sql) {
+      ExpectCode("ok", {kInsert});
+      SleepFor(2s);
+      return SendRequests(
+          {{{"type", "batch"}, {"batch", MakeBatch({end_sql, "BEGIN"})}}, kGetAutocommit});
+    };
+    for (const char* end_sql : {"COMMIT", "ROLLBACK", "COMMIT", "COMMIT"})
+      EXPECT_EQ(run_transaction(end_sql), "ok");
+    EXPECT_EQ(CountRows(), 3);
+    // A COMMIT that fails ends nothing.
+    run_transaction("COMMIT misspelled");
+    SleepFor(2s);
+    ExpectCode("STREAM_EXPIRED", {kInsert});
+  });
+}
+
+TEST_F(StreamUrlTest, ReadTransactionOfLibsqlServesNoOldSnapshotAfterItsPauses) {
+  options.hrana.max_libsql_pause_time = 3s;
+  RunWithNodes([&] {
+    UseLibsql();
+    constexpr std::string_view kCount = "SELECT count(*) FROM t";
+    ExpectCode("ok", {"BEGIN", kCount});
+    ASSERT_EQ(ExecuteSql(kInsert).status, 200);
+    SleepFor(2s);
+    EXPECT_EQ(SelectValue(kCount), MakeInteger(0));
+    SleepFor(2s);
+    ExpectCode("INVALID_ARGUMENT", {kCount});
+    EXPECT_THAT(response.body, testing::HasSubstr("max_libsql_pause_time"));
+    ExpectCode("STREAM_EXPIRED", {kCount});
+    ExpectCode("ok", {"ROLLBACK"});
+    EXPECT_EQ(SelectValue(kCount), MakeInteger(1));
   });
 }
 

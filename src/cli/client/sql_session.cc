@@ -171,6 +171,7 @@ void SqlSession::CloseStream() {
 Result<Json> SqlSession::SendPipeline(Json requests) {
   const std::string body = Json{{"baton", baton_}, {"requests", std::move(requests)}}.dump();
   HttpRequest request{.method = "POST", .target = target_, .body = body};
+  request.headers.emplace_back("Wakedb-Client", "shell");
   request.headers.emplace_back("Wakedb-Request-Time-Ms",
                                std::to_string(GetWallTime().time_since_epoch() / 1ms));
   if (state_.max_staleness_ms) {

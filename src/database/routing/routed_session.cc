@@ -121,8 +121,9 @@ class RoutedSession final : public Session {
       // This error tells the client that its database was replaced. Its next request uses the new
       // one.
       if (token_ && IsForeignTokenError(answer.error(), *token_, envelope_.database_name)) {
+        if (!request.freshness.min_token || HasTokenOfOtherDatabase(request))
+          SetEffect(answer.error(), ErrorEffect::kRolledBack);
         token_.reset();
-        if (!request.freshness.min_token) SetEffect(answer.error(), ErrorEffect::kRolledBack);
       }
       return std::unexpected(std::move(answer).error());
     }
@@ -178,6 +179,7 @@ class RoutedSession final : public Session {
 
   Result<QueryAnswer> RouteQuery(const QueryRequest& request, const ResultSink* result_sink) {
     envelope_.is_stateless_read = RunsAsStatelessRead(request.program);
+    if (HasTokenOfOtherDatabase(request)) RETURN_IF_ERROR(CheckSessionToken(request));
     envelope_.freshness = request.freshness;
     RETURN_IF_ERROR(RaiseRequiredToken(request.observed_token));
     RETURN_IF_ERROR(RaiseRequiredToken(token_));
@@ -194,6 +196,23 @@ class RoutedSession final : public Session {
     return MakeError(ErrorCode::kStreamExpired,
                      "the cursor's transaction was rolled back, because its COMMIT or ROLLBACK "
                      "failed");
+  }
+
+  bool HasTokenOfOtherDatabase(const QueryRequest& request) const {
+    const std::optional<CommitToken>& requested = request.freshness.min_token;
+    return token_ && requested && requested->database_id != token_->database_id;
+  }
+
+  // Fails if the name has another database than that of `token_`, which only its primary knows.
+  Status CheckSessionToken(const QueryRequest& request) {
+    QueryEnvelope envelope{envelope_.database_name};
+    envelope.is_stateless_read = true;
+    envelope.freshness.min_token = token_;
+    const QueryRequest empty_request{.is_read_only = true,
+                                     .token_issue_time = request.token_issue_time,
+                                     .stop_token = request.stop_token};
+    RETURN_IF_ERROR(router_.RouteQuery(envelope, empty_request, nullptr));
+    return {};
   }
 
   Status RaiseRequiredToken(const std::optional<CommitToken>& token) {

@@ -24,6 +24,8 @@ struct HranaHttpRequest {
   bool is_version_3 = false;
   // The client keeps its baton after a status other than 200.
   bool keeps_baton = false;
+  // It has the header Wakedb-Client: its reads follow all of its commits, on whichever stream.
+  bool keeps_commit_tokens = false;
   FreshnessHints hints;
   // If not `is_decoded`, it has at most its baton.
   Pipeline pipeline;

@@ -103,8 +103,11 @@ class ForwardedExchange final : public HttpExchange {
   }
 
   Status WriteResponseChunk(std::string_view bytes) override {
-    for (size_t offset = 0; offset < bytes.size(); offset += kMaxChunkBytes)
-      RETURN_IF_ERROR(chunk_sink_(bytes.substr(offset, kMaxChunkBytes)));
+    while (!bytes.empty()) {
+      const std::string_view part = bytes.substr(0, FindPartSize(bytes, kMaxChunkBytes));
+      RETURN_IF_ERROR(chunk_sink_(part));
+      bytes.remove_prefix(part.size());
+    }
     return {};
   }
 

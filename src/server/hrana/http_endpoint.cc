@@ -4,6 +4,7 @@
 #include <absl/strings/ascii.h>
 
 #include "base/error_effect.h"
+#include "base/sha256.h"
 #include "runtime/backoff.h"
 #include "server/hrana/forwarding.h"
 #include "server/hrana/keep_alive.h"
@@ -36,6 +37,32 @@ bool IsNodeDown(Membership& membership, std::string_view node_id) {
   });
 }
 
+bool HasStatement(const Program& program) {
+  return std::ranges::any_of(program.steps, [](const Step& step) {
+    return step.kind == Step::Kind::kExecute || step.kind == Step::Kind::kSequence;
+  });
+}
+
+// Returns the node that records the use of a baton whose own node cannot. All nodes of a region
+// that agree on its members select the same one.
+NodeRef SelectBatonRecorder(Membership& membership, const NodeRef& local_node, const Baton& baton,
+                            std::string_view baton_text) {
+  NodeRef recorder = local_node;
+  Sha256Digest highest_score;
+  for (const NodeStatus& status : membership.ListNodes()) {
+    const NodeInfo& node = *status.node;
+    if (node.region != local_node->region || status.state != NodeState::kActive ||
+        node.incarnation == baton.incarnation || membership.IsSuspect(node.id)) {
+      continue;
+    }
+    const Sha256Digest score = ComputeHmacSha256(node.id, baton_text);
+    if (score.bytes <= highest_score.bytes) continue;
+    highest_score = score;
+    recorder = status.node;
+  }
+  return recorder;
+}
+
 // Finds the baton in the start of a body without decoding it. Drivers and responses have it as the
 // first field.
 std::optional<std::string> FindLeadingBaton(std::string_view body) {
@@ -65,7 +92,10 @@ HranaHttpEndpoint::HranaHttpEndpoint(HranaContext& context, PeerNetwork& peers,
       },
       [this](BatonEvent event, std::string_view text, std::string_view database_name) -> Status {
         ASSIGN_OR_RETURN(const Baton baton, VerifyBaton(text, database_name, cluster_secret_));
-        if (baton.incarnation != peers_.GetLocalNode()->incarnation) return {};
+        if (baton.incarnation != peers_.GetLocalNode()->incarnation) {
+          if (event == BatonEvent::kLostResponse) streams_.ReleaseForeignBaton(text);
+          return {};
+        }
         if (event == BatonEvent::kLostResponse) return streams_.ReinstateBaton(baton);
         streams_.KeepStreamAlive(baton);
         return {};
@@ -169,7 +199,8 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
                    .url = std::move(url),
                    .is_cursor = head.path.ends_with("cursor"),
                    .is_version_3 = !head.path.ends_with("v2/pipeline"),
-                   .keeps_baton = IsFromLibsql(head)}};
+                   .keeps_baton = IsFromLibsql(head),
+                   .keeps_commit_tokens = FindHeader(head.headers, "Wakedb-Client").has_value()}};
   std::string_view body;
   request.refusal = ReadRequest(exchange, request, body);
   if (!request.refusal) {
@@ -207,7 +238,7 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
     }
     return HandleRefusedBaton(request, baton, stream.error(), exchange);
   }
-  return is_forwarded ? ResumeStream(request, baton, exchange)
+  return is_forwarded ? ClaimAndResumeStream(request, baton, exchange)
                       : ForwardRequest(request, baton, body, exchange);
 }
 
@@ -245,7 +276,7 @@ Status HranaHttpEndpoint::ForwardRequest(Request& request, const Baton& baton,
   const Result<NodeRef> node = FindStreamNode(baton);
   if (node.HasError(ErrorCode::kStreamExpired) ||
       (is_stateless && (!node || membership_.IsSuspect(baton.node_id)))) {
-    return ResumeStream(request, baton, exchange);
+    return ResumeOrphanedStream(request, baton, exchange);
   }
   if (!node) return DetachStream(request, node.error(), exchange);
   const bool is_idempotent = is_stateless && request.pipeline.IsKnownStatelessRead();
@@ -258,7 +289,7 @@ Status HranaHttpEndpoint::ForwardRequest(Request& request, const Baton& baton,
   if (forwarded) return *forwarded;
   if (forwarded.HasError(ErrorCode::kUnavailable) &&
       (is_stateless || IsNodeDown(membership_, baton.node_id))) {
-    return ResumeStream(request, baton, exchange);
+    return ResumeOrphanedStream(request, baton, exchange);
   }
   Error& error = forwarded.error();
   if (GetEffect(error) == ErrorEffect::kUnknown) ReinstateBaton(request, *node);
@@ -271,8 +302,35 @@ Status HranaHttpEndpoint::MoveStream(Request& request, const Baton& baton, const
   const Result<Status> closed = CloseRemoteStream(peers_, *node, request.database_name,
                                                   exchange.GetRequest(), *request.pipeline.baton);
   if (closed && !*closed) return HandleRefusedBaton(request, baton, closed->error(), exchange);
-  Status status = ResumeStream(request, baton, exchange);
+  const bool is_orphaned = !closed && node->incarnation == baton.incarnation;
+  Status status = is_orphaned ? ResumeOrphanedStream(request, baton, exchange)
+                              : ResumeStream(request, baton, exchange);
   if (!status) ReinstateBaton(request, node);
+  return status;
+}
+
+Status HranaHttpEndpoint::ResumeOrphanedStream(Request& request, const Baton& baton,
+                                               HttpExchange& exchange) {
+  const Pipeline& pipeline = request.pipeline;
+  if (!request.refusal || !request.checkpoint.state.IsResumable() ||
+      (!pipeline.UsesStoredSql() && !AnalyzeEffects(pipeline.program).may_write)) {
+    return ResumeStream(request, baton, exchange);
+  }
+  const NodeRef local_node = peers_.GetLocalNode();
+  const NodeRef recorder = SelectBatonRecorder(membership_, local_node, baton, *pipeline.baton);
+  return recorder->id == local_node->id ? ClaimAndResumeStream(request, baton, exchange)
+                                        : MoveStream(request, baton, recorder, exchange);
+}
+
+Status HranaHttpEndpoint::ClaimAndResumeStream(Request& request, const Baton& baton,
+                                               HttpExchange& exchange) {
+  // Before release 0.5.0, two detached streams could have equal batons, which have this number.
+  if (baton.sequence_number == 0) return ResumeStream(request, baton, exchange);
+  const std::string& baton_text = *request.pipeline.baton;
+  if (Status claimed = streams_.ClaimForeignBaton(baton_text); !claimed)
+    return HandleRefusedBaton(request, baton, std::move(claimed).error(), exchange);
+  Status status = ResumeStream(request, baton, exchange);
+  if (!status) streams_.ReleaseForeignBaton(baton_text);
   return status;
 }
 
@@ -321,6 +379,8 @@ Status HranaHttpEndpoint::DetachStream(Request& request, Error error, HttpExchan
   const NodeInfo& node = *peers_.GetLocalNode();
   Baton new_baton{.node_id = node.id,
                   .region = node.region,
+                  .stream_number = GenerateRandom(),
+                  .sequence_number = 1,
                   .checkpoint = replacement.value_or(request.checkpoint)};
   if (is_rollback) new_baton.checkpoint.ApplyEvent(StreamEvent::kTransactionEnd);
   const StreamState new_state = new_baton.checkpoint.state;
@@ -328,7 +388,6 @@ Status HranaHttpEndpoint::DetachStream(Request& request, Error error, HttpExchan
     // The next request can commit, so one node must record that it has used the baton.
     new_baton.incarnation = node.incarnation;
     new_baton.stream_number = streams_.ReserveStreamNumber();
-    new_baton.sequence_number = 1;
   }
   QueryResponse response = MakeLocalResponse(new_baton.checkpoint.token);
   const StreamHandle handle =
@@ -368,9 +427,18 @@ Status HranaHttpEndpoint::ServeOnStream(Request& request, HttpStream& stream,
                                         HttpExchange& exchange) {
   HttpResponder responder(exchange, stream);
   SqlStore previous_sql_store = stream.sql_store;
-  if (!stream.session) OpenSession(request, stream);
+  if (!stream.session) {
+    OpenSession(request, stream);
+    stream.accepts_rollback = request.pipeline.baton.has_value();
+  }
   Session& session = *stream.session;
   const TransactionPhase request_phase = session.GetState().phase;
+  if (stream.accepts_rollback && HasStatement(request.pipeline.program)) {
+    stream.accepts_rollback = false;
+    // The session ends an aborted transaction without a connection.
+    if (!session.IsInTransaction() && StartsWithRollback(request.pipeline.program))
+      session.AbortTransaction();
+  }
   // A COMMIT loses no write, however late it is.
   if (Status admitted =
           stream.libsql_limit.AdmitRequest(context_.options, request.body_bytes, GetTime());
@@ -378,6 +446,7 @@ Status HranaHttpEndpoint::ServeOnStream(Request& request, HttpStream& stream,
     request.refusal = std::move(admitted);
   }
   Status status = ExecuteRequest(request, stream, responder);
+  if (!status) stream.libsql_limit.ExplainError(status.error());
   if (!status && !responder.HasSentBaton()) session.AcknowledgeError(request_phase);
   if (request.keeps_baton && request.is_version_3) {
     if (session.GetState().phase == TransactionPhase::kOpen &&
@@ -427,15 +496,23 @@ Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
       pipeline, query.closes_session ? std::string_view() : request.database_name));
   query.program = std::move(pipeline.program);
   const absl::Cleanup restore_program = [&] { pipeline.program = std::move(query.program); };
+  if (stream.session->GetState().phase != TransactionPhase::kOpen)
+    RETURN_IF_ERROR(CheckTransactionIsVisible(request, query.program));
+  if (request.keeps_baton && (request.url.options.max_staleness || request.access.max_staleness)) {
+    if (const auto bound = FindDescribedBound(query.program)) request.url.LowerMaxStaleness(*bound);
+  }
   Duration default_staleness =
       request.url.options.GetDefaultStaleness(request.access, *stream.session, query.program);
   // Without stream URLs, two drivers would lose their session and then miss their own writes.
-  if (default_staleness > Duration::zero() && membership_.GetFormatLevel() < FormatLevel::kV4)
+  if (default_staleness > Duration::zero() && (membership_.GetFormatLevel() < FormatLevel::kV4 ||
+                                               MayLackOwnCommits(request, query.program))) {
     default_staleness = Duration::zero();
+  }
   // The driver that sends probes keeps its commit token only with a URL.
   ASSIGN_OR_RETURN(query.freshness, ComputeFreshness(query.program, request.hints,
                                                      /*ignores_probes=*/!request.url.prefix.empty(),
                                                      default_staleness));
+  stream.libsql_limit.RestrictSnapshotAge(query.freshness);
   request.access.RestrictQuery(query);
   responder.SetExtendedErrorCodes(request.url.options.has_extended_error_codes);
   if (request.is_version_1)
@@ -444,9 +521,10 @@ Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
   const auto create_handle = [&](SessionCheckpoint checkpoint, bool is_closed) {
     return CreateHandle(request, stream, std::move(checkpoint), is_closed);
   };
-  return request.is_cursor ? responder.ExecuteCursor(query, create_handle,
-                                                     context_.options.idle_transaction_timeout)
-                           : responder.ExecutePipeline(query, pipeline.requests, create_handle);
+  if (request.is_cursor)
+    return responder.ExecuteCursor(query, create_handle, context_.options.idle_transaction_timeout);
+  return responder.ExecutePipeline(query, pipeline.requests,
+                                   RefuseAmbiguousSteps(request, query.program), create_handle);
 }
 
 void HranaHttpEndpoint::OpenSession(const Request& request, HttpStream& stream) {

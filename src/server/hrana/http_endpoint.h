@@ -55,6 +55,11 @@ class HranaHttpEndpoint {
   // Closes a stream without a transaction on `node`, and resumes it here.
   Status MoveStream(Request& request, const Baton& baton, const NodeRef& node,
                     HttpExchange& exchange);
+  // For a baton whose node has stopped or is unreachable, or that names none. Before a write,
+  // another node records its use, so that a proxy's repetition of the request is refused.
+  Status ResumeOrphanedStream(Request& request, const Baton& baton, HttpExchange& exchange);
+  // Records the use of such a baton on this node.
+  Status ClaimAndResumeStream(Request& request, const Baton& baton, HttpExchange& exchange);
   Status ResumeStream(Request& request, const Baton& baton, HttpExchange& exchange);
   Result<NodeRef> FindStreamNode(const Baton& baton);
   // Serves the request on an acquired stream of `streams_`, and releases or closes it.

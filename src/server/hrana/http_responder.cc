@@ -3,6 +3,7 @@
 #include "runtime/time_slicer.h"
 #include "server/json_writer.h"
 #include "server/responses.h"
+#include "sql/argument_order_guard.h"
 #include "sql/program_effects.h"
 #include "sql/statement_kind.h"
 
@@ -118,6 +119,7 @@ Status HttpResponder::ExecuteVersion1Request(QueryRequest& query, const HranaReq
 }
 
 Status HttpResponder::ExecutePipeline(QueryRequest& query, std::span<const HranaRequest> requests,
+                                      std::span<const StepRefusal> refusals,
                                       HandleFactory create_handle) {
   query.stop_token = exchange_.GetStopToken();
   bool is_rolled_back = false;
@@ -127,9 +129,14 @@ Status HttpResponder::ExecutePipeline(QueryRequest& query, std::span<const Hrana
   } else {
     const bool was_in_transaction = stream_.session->IsInTransaction();
     RETURN_IF_ERROR(ExecuteProgram(query, nullptr));
-    if (response_->is_in_transaction)
-      RecordWrites(AnalyzeEffects(query.program), was_in_transaction);
     RETURN_IF_ERROR(EncodePipelineResults(query.program));
+    if (response_->is_in_transaction) {
+      const bool is_same_transaction = was_in_transaction && !pipeline_encoder_.HasAutocommitStep();
+      RecordWrites(AnalyzeEffects(query.program), is_same_transaction);
+      if (!is_same_transaction) stream_.libsql_limit.EndTransaction();
+    }
+    for (const StepRefusal& refusal : refusals)
+      pipeline_encoder_.SetStepError(refusal.step_index, refusal.code, refusal.message);
     is_rolled_back = CheckCloseRequest(requests, was_in_transaction);
   }
   SessionCheckpoint checkpoint = stream_.session->CreateCheckpoint();
@@ -260,6 +267,9 @@ Status HttpResponder::ExecuteCursor(QueryRequest& query, HandleFactory create_ha
                                         GetAppendBytes(body_, response_->results), query.program));
   RETURN_IF_ERROR(encoder.EncodeEvents(response_->results));
   body_reservation_.MarkResident();
+  // The connection forgets a failed COMMIT at the driver's probe, which is a statement.
+  stream_.accepts_rollback = is_in_transaction && !response_->is_in_transaction &&
+                             encoder.HasFailedStep() && IsServerlessCursor(query.program);
   if (!is_streaming_)
     PrependBatonLine(create_handle(stream_.session->CreateCheckpoint(), /*is_closed=*/false));
   AppendFinalToken();
@@ -354,8 +364,11 @@ Status HttpResponder::BeginCursorResponse(const StreamHandle& handle) {
 
 Status HttpResponder::SendCursorEntries() {
   // The last line is held back, in case it is the one that has to carry the token.
-  const size_t size = body_.rfind('\n', body_.size() - 2) + 1;
-  if (size == 0) return {};
+  const size_t last_line_index = body_.rfind('\n', body_.size() - 2) + 1;
+  if (last_line_index == 0) return {};
+  // Its first byte is sent. A proxy can hide that the connection broke after this write, and
+  // @tursodatabase/serverless then fails only if its last line is incomplete.
+  const size_t size = last_line_index + 1;
   RETURN_IF_ERROR(exchange_.WriteResponseChunk(std::string_view(body_).substr(0, size)));
   body_.erase(0, size);
   sent_bytes_ += size;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "http/server.h"
+#include "server/hrana/driver_guards.h"
 #include "server/hrana/failure_policy.h"
 #include "server/hrana/result_encoder.h"
 #include "server/hrana/stream_table.h"
@@ -29,7 +30,7 @@ class HttpResponder {
   // The SQL error of an execute request gets status 400.
   Status ExecuteVersion1Request(QueryRequest& query, const HranaRequest& request);
   Status ExecutePipeline(QueryRequest& query, std::span<const HranaRequest> requests,
-                         HandleFactory create_handle);
+                         std::span<const StepRefusal> refusals, HandleFactory create_handle);
   // Starts sending the response if the results exceed one chunk. Rolls back a write transaction if
   // that makes no progress for `idle_timeout`.
   Status ExecuteCursor(QueryRequest& query, HandleFactory create_handle, Duration idle_timeout);

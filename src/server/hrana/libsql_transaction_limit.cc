@@ -21,7 +21,7 @@ Status LibsqlTransactionLimit::AdmitRequest(const HranaOptions& options, size_t 
   const Duration wait_time = now - *response_time_;
   min_wait_time_ = std::min(min_wait_time_, wait_time);
   if (!transaction_) return {};
-  WriteTransaction& transaction = *transaction_;
+  Transaction& transaction = *transaction_;
   transaction.wait_time += wait_time;
   const Duration transfer_time =
       static_cast<int64_t>(response_bytes_ + request_bytes) * kTransferTimePerByte;
@@ -29,6 +29,8 @@ Status LibsqlTransactionLimit::AdmitRequest(const HranaOptions& options, size_t 
     transaction.pause_time += wait_time;
   const bool has_paused = transaction.pause_time > options.max_libsql_pause_time;
   if (!has_paused && transaction.wait_time <= options.max_libsql_wait_time) return {};
+  transaction.has_exceeded_limit = true;
+  if (!transaction.may_have_written) return {};
   return MakeError(
       ErrorCode::kStreamExpired,
       "the transaction was rolled back, because it waited for its client for {}={}s. If an earlier "
@@ -37,8 +39,23 @@ Status LibsqlTransactionLimit::AdmitRequest(const HranaOptions& options, size_t 
       ToSeconds(has_paused ? options.max_libsql_pause_time : options.max_libsql_wait_time));
 }
 
+void LibsqlTransactionLimit::RestrictSnapshotAge(Freshness& freshness) const {
+  // Zero would accept any age.
+  if (transaction_ && transaction_->has_exceeded_limit) freshness.max_snapshot_age = 1ms;
+}
+
+void LibsqlTransactionLimit::ExplainError(Error& error) const {
+  if (!transaction_ || !transaction_->has_exceeded_limit ||
+      error.code != ErrorCode::kInvalidArgument) {
+    return;
+  }
+  error.message +=
+      ". A transaction needs a current snapshot once it has waited for its client for "
+      "max_libsql_pause_time or max_libsql_wait_time, as after a failed ROLLBACK. Send ROLLBACK";
+}
+
 bool LibsqlTransactionLimit::IsUnexpectedTransaction(const Program& program) const {
-  return transaction_ && !program.steps.empty() &&
+  return transaction_ && transaction_->may_have_written && !program.steps.empty() &&
          program.steps.front().kind != Step::Kind::kDescribe &&
          IsBegin(ClassifyStatement(program.steps.front().sql));
 }
@@ -48,8 +65,9 @@ void LibsqlTransactionLimit::RecordResponse(std::string_view database_name, Tran
                                             TimePoint now) {
   response_time_ = now;
   response_bytes_ = response_bytes;
-  if (phase == TransactionPhase::kOpen && may_have_written) {
-    if (!transaction_) transaction_ = {std::string(database_name)};
+  if (phase == TransactionPhase::kOpen) {
+    if (!transaction_ || transaction_->may_have_written != may_have_written)
+      transaction_ = {std::string(database_name), may_have_written};
     ++transaction_->response_count;
     return;
   }
@@ -59,7 +77,7 @@ void LibsqlTransactionLimit::RecordResponse(std::string_view database_name, Tran
 
 void LibsqlTransactionLimit::LogLostTransaction() const {
   static LogRateLimiter limiter;
-  if (!transaction_) return;
+  if (!transaction_ || !transaction_->may_have_written) return;
   if (const auto suppressed = limiter.AdmitLine(transaction_->database_name, *response_time_)) {
     spdlog::warn("libsql_transaction_lost database={} responses={} wait_ms={} suppressed={}",
                  transaction_->database_name, transaction_->response_count,

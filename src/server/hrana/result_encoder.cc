@@ -162,6 +162,19 @@ std::optional<std::string_view> ResponseEncoder::FindError(const HranaRequest& r
   return R"({"code":"INTERNAL","message":"the statement was not executed"})";
 }
 
+bool ResponseEncoder::HasAutocommitStep() const {
+  return std::ranges::any_of(steps_, [](const EncodedStep& step) {
+    return step.outcome == Outcome::kSucceeded && step.is_autocommit;
+  });
+}
+
+void ResponseEncoder::SetStepError(size_t step_index, std::string_view code,
+                                   std::string_view message) {
+  if (steps_[step_index].outcome == Outcome::kSkipped) return;
+  VisitStepBegin(step_index);
+  VisitStepError(code, message);
+}
+
 std::optional<std::string_view> ResponseEncoder::FindStepError(const HranaRequest& request) const {
   const uint32_t end_index = request.first_step_index + request.step_count;
   for (uint32_t index = request.first_step_index; index < end_index; ++index) {
@@ -349,6 +362,7 @@ void CursorEncoder::VisitStepEnd(const StepSummary& summary) {
 
 void CursorEncoder::VisitStepError(std::string_view code, std::string_view message) {
   is_autocommit_ = false;
+  has_failed_step_ = true;
   if (program_ != nullptr && step_index_ < program_->steps.size() &&
       IsWrite(ClassifyStatement(program_->steps[step_index_].sql))) {
     output_.resize(step_offset_);

@@ -52,6 +52,10 @@ class ResponseEncoder final : private ResultVisitor, public StepErrorEncoder {
   void SetAutocommit(const HranaRequest& request) {
     steps_[request.first_step_index].is_autocommit = true;
   }
+  // Whether a step has succeeded and left no transaction open.
+  bool HasAutocommitStep() const;
+  // Replaces the outcome of a step by an error, unless it was skipped.
+  void SetStepError(size_t step_index, std::string_view code, std::string_view message);
   // Makes the close request fail with the JSON `error`.
   void SetCloseError(std::string error) { close_error_ = std::move(error); }
 
@@ -123,6 +127,7 @@ class CursorEncoder final : private ResultVisitor, public StepErrorEncoder {
   bool HasColumns() const { return has_columns_; }
   // Whether the latest finished step has succeeded and left no transaction open.
   bool IsAutocommit() const { return is_autocommit_; }
+  bool HasFailedStep() const { return has_failed_step_; }
 
   // Appends the entry that ends a cursor whose program failed.
   void EncodeError(const Error& error);
@@ -139,6 +144,7 @@ class CursorEncoder final : private ResultVisitor, public StepErrorEncoder {
   uint32_t step_index_ = 0;
   bool has_columns_ = false;
   bool is_autocommit_ = false;
+  bool has_failed_step_ = false;
   const Program* program_ = nullptr;
   size_t step_offset_ = 0;
 };

@@ -1,6 +1,9 @@
 #include "server/hrana/stream_table.h"
 
+#include <bit>
+
 #include "base/metrics.h"
+#include "base/sha256.h"
 #include "server/hrana/keep_alive.h"
 
 namespace wakedb {
@@ -9,6 +12,12 @@ namespace {
 prometheus::Gauge& GetStreamGauge() {
   static auto& gauge = RegisterGauge("wakedb_hrana_streams", "Open Hrana streams over HTTP.");
   return gauge;
+}
+
+// No stream of this process has a number with the highest bit.
+uint64_t ComputeForeignStreamNumber(std::string_view baton_text) {
+  const auto words = std::bit_cast<std::array<uint64_t, 4>>(ComputeSha256(baton_text).bytes);
+  return words[0] | uint64_t{1} << 63;
 }
 
 }  // namespace
@@ -105,10 +114,28 @@ void StreamTable::CloseStream(const HttpStream& stream) {
   EntryList removed;
   const std::lock_guard lock(mutex_);
   RemoveEntry(entries_by_number_.at(stream.stream_number), removed);
-  if (closed_stream_numbers_.insert(stream.stream_number).second)
-    tombstones_.emplace_back(GetTime() + options_.stream_idle_timeout, stream.stream_number);
-  if (tombstones_.size() > options_.max_streams) RemoveOldestTombstone();
+  AddTombstone(stream.stream_number);
   released_.NotifyAll();
+}
+
+Status StreamTable::ClaimForeignBaton(std::string_view baton_text) {
+  const uint64_t stream_number = ComputeForeignStreamNumber(baton_text);
+  const std::lock_guard lock(mutex_);
+  if (AddTombstone(stream_number)) return {};
+  return MakeError(ErrorCode::kStreamExpired, "the baton was already used");
+}
+
+void StreamTable::ReleaseForeignBaton(std::string_view baton_text) {
+  const uint64_t stream_number = ComputeForeignStreamNumber(baton_text);
+  const std::lock_guard lock(mutex_);
+  closed_stream_numbers_.erase(stream_number);
+}
+
+bool StreamTable::AddTombstone(uint64_t stream_number) {
+  if (!closed_stream_numbers_.insert(stream_number).second) return false;
+  tombstones_.emplace_back(GetTime() + options_.stream_idle_timeout, stream_number);
+  if (tombstones_.size() > options_.max_streams) RemoveOldestTombstone();
+  return true;
 }
 
 Status StreamTable::ReinstateBaton(const Baton& baton) {

@@ -31,6 +31,9 @@ struct HttpStream {
   std::stop_token rollback_token;
   // Whether its open transaction, if it has one, may hold the write lock.
   bool may_have_written = false;
+  // Its last statement may be a COMMIT that failed and ended the transaction, and no connection
+  // knows that. A ROLLBACK directly after it succeeds.
+  bool accepts_rollback = false;
   LibsqlTransactionLimit libsql_limit;
   // When StreamTable::KeepStreamAlive() last got the baton of its running cursor.
   std::atomic<TimePoint> cursor_progress_time = TimePoint::min();
@@ -66,6 +69,11 @@ class StreamTable {
   // again. Fails with kUnavailable while a request has the stream.
   Status ReinstateBaton(const Baton& baton);
 
+  // Records for `stream_idle_timeout` the use of a baton that another process has issued. Fails
+  // with kStreamExpired if it is recorded already.
+  Status ClaimForeignBaton(std::string_view baton_text);
+  void ReleaseForeignBaton(std::string_view baton_text);
+
   // Calls KeepTransactionAlive() if the stream of `baton` is idle. Its next request waits for that.
   void KeepStreamAlive(const Baton& baton);
 
@@ -86,6 +94,8 @@ class StreamTable {
   using EntryList = std::list<Entry>;
 
   Result<HttpStream*> AddEntry(uint64_t stream_number, std::string_view database_name);
+  // Returns false if `stream_number` has one.
+  bool AddTombstone(uint64_t stream_number);
   void RemoveOldestTombstone();
   // Moves the entry to `removed`, so that its session is destroyed outside the lock.
   void RemoveEntry(EntryList::iterator entry, EntryList& removed);

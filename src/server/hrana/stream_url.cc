@@ -2,7 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <openssl/evp.h>
 
 #include "base/sha256.h"
@@ -14,12 +15,16 @@ namespace {
 constexpr size_t kTagSize = 16;
 
 bool IsForwardedFromTls(std::span<const HttpHeaderView> headers) {
-  return std::ranges::any_of(headers, [](const HttpHeaderView& header) {
-    const absl::string_view name = ToAbslView(header.first);
-    return (absl::EqualsIgnoreCase(name, "X-Forwarded-Proto") ||
-            absl::EqualsIgnoreCase(name, "Forwarded")) &&
-           absl::StrContains(absl::AsciiStrToLower(ToAbslView(header.second)), "https");
-  });
+  for (const auto& [name, value] : headers) {
+    const bool has_pairs = EqualsIgnoringCase(name, "Forwarded");
+    if (!has_pairs && !EqualsIgnoringCase(name, "X-Forwarded-Proto")) continue;
+    for (const absl::string_view element :
+         absl::StrSplit(ToAbslView(value), absl::ByAnyChar(",;"))) {
+      const std::string text = absl::StrReplaceAll(element, {{"\"", ""}, {" ", ""}, {"\t", ""}});
+      if (EqualsIgnoringCase(text, has_pairs ? "proto=https" : "https")) return true;
+    }
+  }
+  return false;
 }
 
 bool IsAuthorityCharacter(char character) {
@@ -50,6 +55,15 @@ bool RunCipher(bool encrypts, std::string_view key, std::string_view associated_
 }
 
 }  // namespace
+
+void StreamUrl::LowerMaxStaleness(Duration bound) {
+  if (options.max_staleness && *options.max_staleness <= bound) return;
+  const std::string old_segments = options.FormatSegments();
+  options.max_staleness = bound;
+  if (prefix.empty() || !prefix.ends_with(old_segments)) return;
+  prefix.resize(prefix.size() - old_segments.size());
+  prefix += options.FormatSegments();
+}
 
 Result<std::string> FindPublicUrl(const HranaOptions& options,
                                   std::span<const HttpHeaderView> headers) {

@@ -19,6 +19,9 @@ inline bool HasWildcardHost(std::string_view public_url) {
 
 // What the node that receives a request from its client knows about the client's URLs.
 struct StreamUrl {
+  // Lowers the default bound of this request, and of those that follow its response's URL.
+  void LowerMaxStaleness(Duration bound);
+
   // The base URL without a checkpoint, with a trailing slash. If empty, the response has none.
   std::string prefix;
   // From the request's URL. Empty if that has none.

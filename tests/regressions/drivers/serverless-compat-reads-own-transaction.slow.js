@@ -1,5 +1,6 @@
-// Under a default bound, execute() of a client of @tursodatabase/serverless/compat misses what the same client has
+// Under a default bound, execute() of a client of @tursodatabase/serverless/compat must include what the same client has
 // committed with transaction(). CONTROL=1 commits the same statements with batch().
+// Bug id: client-505.
 import { startHaproxy } from "../support/client_haproxy.js";
 import {
   IS_CONTROL,

@@ -1,5 +1,6 @@
-// `libsql` sends BEGIN with get(), and the response breaks after its first line, which has the baton. The call fails and
-// inTransaction is false, but the next write is acknowledged inside that transaction. CONTROL=1 sends a ROLLBACK first.
+// `libsql` sends BEGIN with get(), and a response that has a baton breaks after that line. The call fails, so the next
+// write must not be acknowledged inside a transaction. CONTROL=1 sends a ROLLBACK first.
+// Bug id: client-302.
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import http from "node:http";

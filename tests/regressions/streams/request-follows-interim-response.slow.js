@@ -1,6 +1,7 @@
-// nginx takes `102 Processing` for the final response, and relays the later bytes as its body until
-// the node closes the connection. Meanwhile it reads no request from that client connection.
-// NGINX=PATH uses that binary instead of the model below. CONTROL=1 turns interim responses off.
+// nginx takes `102 Processing` for the final response, and relays the later bytes as its body until the node closes the
+// connection. The next request must not wait. NGINX=PATH uses that binary instead of the model below. CONTROL=1 turns
+// interim responses off.
+// Bug id: spec-501.
 import { once } from "node:events";
 import fs from "node:fs";
 import net from "node:net";

@@ -1,5 +1,6 @@
 // An HTTP stream outlives its database, whose name is reused. Its next requests have a minimum token of the new
 // database. CONTROL=1 omits that header.
+// Bug id: lead-511.
 import { IS_CONTROL, reportVerdict, runPipeline, sendAdmin } from "../support/harness.js";
 import * as core from "../support/proxied_cluster.js";
 
@@ -28,6 +29,6 @@ for (const sql of ["SELECT * FROM t", "SELECT * FROM t", "ROLLBACK", "SELECT * F
   console.log(sql, response.status, response.json?.code ?? "", response.json?.message ?? "");
 }
 reportVerdict(
-  response.status !== 200 && !isReportedAsExpired,
+  response.status !== 200 || !isReportedAsExpired,
   `the fourth request got ${response.status} ${response.json?.message ?? ""}`,
 );

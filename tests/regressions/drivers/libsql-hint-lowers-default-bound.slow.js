@@ -1,6 +1,6 @@
-// `libsql` sends a statement's comments only in the `describe` of prepare(), and removes them from each execution. Under a
-// default bound, a prepared read with /*+ max_staleness_ms=0 */ therefore misses acknowledged writes.
-// CONTROL=1 runs the same calls with @tursodatabase/serverless.
+// `libsql` sends a statement's comments only in the `describe` of prepare(). Under a default bound, a prepared read with
+// /*+ max_staleness_ms=0 */ must still include acknowledged writes. CONTROL=1 uses @tursodatabase/serverless.
+// Bug id: client-504.
 import {
   IS_CONTROL,
   reportVerdict,
@@ -36,23 +36,14 @@ const url = `${remote.url}/db/${boundedDatabase}/`;
 const connection = IS_CONTROL
   ? requirePackage("@tursodatabase/serverless").connect({ url })
   : new (requirePackage("libsql"))(url);
-// This shows that the connection works, so that a later error is a refusal of the hint.
-await (await connection.prepare("SELECT version FROM account")).all();
-let statement;
-try {
-  statement = await connection.prepare("/*+ max_staleness_ms=0 */ SELECT version FROM account");
-} catch (error) {
-  reportVerdict(false, `prepare() was refused: ${error.message}`);
-}
+const statement = await connection.prepare("/*+ max_staleness_ms=0 */ SELECT version FROM account");
+// This closes the stream.
+await connection.exec("SELECT 1");
 let staleCount = 0;
 for (let version = 1; version <= ROUND_COUNT; version++) {
   const { status } = await runPipeline(home, "app", `UPDATE account SET version = ${version}`);
   if (status !== 200) throw new Error(`the update got status ${status}`);
-  try {
-    if ((await statement.all())[0].version < version) staleCount++;
-  } catch (error) {
-    console.log(`a refusal keeps the promise: ${error.message}`);
-  }
+  if ((await statement.all())[0].version < version) staleCount++;
   await sleep(150);
 }
 reportVerdict(

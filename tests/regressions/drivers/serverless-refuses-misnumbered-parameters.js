@@ -1,5 +1,6 @@
-// The guard of client-141 takes "$2" for a position, but SQLite numbers such a parameter by its first occurrence.
-// So @tursodatabase/serverless updates the wrong row. CONTROL=1 sends the same SQL and arguments with @libsql/client.
+// SQLite numbers "$2" by its first occurrence, and @tursodatabase/serverless omits its argument's name. The call must not
+// update another row. CONTROL=1 sends the same SQL and arguments with @libsql/client.
+// Bug id: client-506.
 import { createDatabase, runStatements } from "../support/client_helpers.js";
 import { IS_CONTROL, reportVerdict, requirePackage, startCluster } from "../support/harness.js";
 
@@ -15,6 +16,7 @@ const client = requirePackage(
 const calls = {
   "execute({ $1, $2 })": () => client.execute({ sql, args: { $1: 7, $2: 9 } }),
   "execute({ 1, 2 })": () => client.execute({ sql, args: { 1: 7, 2: 9 } }),
+  "batch({ 1, 2 })": () => client.batch([{ sql, args: { 1: 7, 2: 9 } }]),
 };
 const failures = [];
 for (const [description, runCall] of Object.entries(calls)) {

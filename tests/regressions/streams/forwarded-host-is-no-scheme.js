@@ -1,5 +1,6 @@
-// A plain HTTP proxy sends an RFC 7239 header whose host contains "https". The node then names an https URL, and every
-// request of @tursodatabase/serverless after the first fails. CONTROL=1 has another host in that header.
+// A plain HTTP proxy sends an RFC 7239 header whose host contains "https". The stream's URL must still have http.
+// CONTROL=1 has another host in that header.
+// Bug id: client-507.
 import { startHaproxy } from "../support/client_haproxy.js";
 import { createDatabase } from "../support/client_helpers.js";
 import { IS_CONTROL, reportVerdict, requirePackage, startCluster } from "../support/harness.js";

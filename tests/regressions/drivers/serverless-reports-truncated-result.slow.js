@@ -1,8 +1,8 @@
-// A node gets SIGTERM while all() of @tursodatabase/serverless waits for a slow query. The cursor's response then has
-// "Connection: close", and the process exits at drain_timeout. all() returns a part of the rows without an error.
-// CONTROL=1 sends SIGTERM after the response's headers, so they lack "Connection: close".
+// A node gets SIGTERM while all() of @tursodatabase/serverless waits for a slow query, and exits at drain_timeout.
+// all() must not return a part of the rows. CONTROL=1 sends SIGTERM after the response's headers.
 // VARIANT=haproxy: no drain. HAProxy has `option httpclose` (CONTROL=1: not), and the node gets SIGKILL.
 // VARIANT=reload: HAProxy has default options and is reloaded (CONTROL=1: not), and the node gets SIGKILL.
+// Bug id: client-501.
 import { startHaproxy } from "../support/client_haproxy.js";
 import { createDatabase } from "../support/client_helpers.js";
 import {
