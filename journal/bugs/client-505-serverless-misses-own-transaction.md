@@ -6,7 +6,7 @@
 - **Fix:** A node ignores the default bound for requests of that driver's shape, unless they have `Wakedb-Client`. `@wakedb/serverless` sends that header, and makes its first read after such a transaction linearizable, which raises the stream's token. The shell's batches have the same shape, so it sends the header too.
 - **Tests:** `drivers/serverless-compat-reads-own-transaction.slow.js`, `drivers/serverless-wrapper-reads-own-transaction.slow.js`. `default_staleness.test.js` now uses the wrapper.
 - **Cost:** Under a default bound, each read of the stock driver in another region takes a round trip to the primary.
-- **What remains:** A read of the stock driver with its own bound can miss such a commit. It has the same bytes as one of a client without that transaction, which asked for a replica.
+- **What remains:** A read of the stock driver with its own bound can miss such a commit (`open/R5`). It has the same bytes as one of a client without that transaction, which asked for a replica.
 
 | Other option | Why not |
 |---|---|

@@ -2,6 +2,7 @@ import { registerScripts } from "./support/runner.js";
 
 // Whether these open bugs show depends on timing or on the machine.
 const intermittentBugIds = [
+  "R5",
   "cache-503",
   "cache-505",
   "cache-506",
