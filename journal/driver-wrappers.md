@@ -14,7 +14,7 @@ Two earlier arguments that a node can do nothing were [wrong](stream-urls.md), s
 | [client-504](bugs/client-504-libsql-drops-hint.md) | Lowers the bound in the stream's URL | Nothing | |
 | [client-302](bugs/client-302-libsql-truncated-begin.md) | Refuses a `BEGIN` in a cursor. The old argument missed that. | Nothing | |
 | [client-505, R5](bugs/client-505-serverless-misses-own-transaction.md) | Ignores the default bound | An explicit bound | Next read is linearizable |
-| [client-501](bugs/client-501-truncated-cursor.md) | Ends writes inside lines, and omits `Connection: close` | A proxy's cut at a line end | Requires the step's end |
+| [client-501](bugs/client-501-truncated-cursor.md) | Ends writes inside lines, and omits `Connection: close` | A proxy's cut at a line end | Requires the step's end, except for `libsql` |
 | [client-506](bugs/client-506-misnumbered-parameters.md) | Refuses `$2` before `$1` | Keys in another order than `$1, $2` | `@wakedb/client` |
 | [client-605](bugs/client-605-libsql-swaps-limit.md) | Refuses the `describe` | `exec()` | Rewrites the clause |
 | [driver-01](bugs/driver-01-lost-rollback.md) | Bounds writes, and now reads | The time within the bound | Repeats the `ROLLBACK` |

@@ -19,4 +19,7 @@
 With the stock driver, a cut inside a write is still silent if a proxy hides it and it falls on one of the two bytes at a line end (`open/client-501`). That needs a proxy that stops, or a node that stops while its socket is full.
 The driver needs the baton's line, with its line end, before anything else, and accepts a response that ends there. So every valid response has a prefix that is a wrong answer.
 
+`libsql` was tried behind a proxy that presents a truncated body as complete. It fails for a cut inside a line, so the second part covers it too, and it also accepts a cut at a line end.
+Its native module exposes no entry of the cursor, so `@wakedb/libsql` cannot check the end. The other drivers use pipelines, whose truncated JSON never parses.
+
 Withholding the result to send a `Content-Length` was considered, and not built. It helps only behind proxies that keep that header, and only up to a size that the node must hold in memory.
