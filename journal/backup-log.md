@@ -30,12 +30,16 @@ Single runs of the bugs' scripts, on three cores of a busy machine.
 |---|---|---|
 | Restore with a log of 600 MB, on a node of 512 MiB | 503 after 30 s | 201 after 7.3 s |
 | Restore of a sleeping database beside 3,600 objects of the log, with GETs of 600 ms | 503 after 30 s | 201 after 3.0 s, without a GET of the log |
-| Lag during a migrate job over 6,000 databases | 5.0 s after 15 s, 7.3 s after 21 s, and rising | 1.1 to 2.6 s, after 3.4 s at its start |
+| Lag during a migrate job over 6,000 databases | 5.0 s after 15 s, 7.3 s after 21 s, and rising | 1.1 to 3.5 s in two runs, and not rising |
+
+In simulated time, with 500 wakes that write per second and the profile `standard`, the lag of 600 sampled commits was 1.3 s at p50, 1.9 s at p99, and at most 3.2 s.
 
 ## What went wrong
 
 - A reservation that the owner read back from the record was unsafe at the change to level 5: after a PUT with an unknown outcome, the record could have a bounded range while the owner still wrote without a bound.
   An owner now uses only the reservations that it has made itself, also at level 4.
+- The largest lags looked like waits for connections, which open slowly for background requests. Sending a reservation's requests to `backup_store` with the priority of a query changed nothing:
+  1.9 s at p99 and at most 3.7 s in simulated time, and at most 3.2 s under the job. It was dropped. Single slow requests among the six serial ones are the probable cause.
 - With two tasks that read the record, the older result could be applied last. A mutex for each database orders them.
 - The first rule for deferring a copy also deferred that of a bulk commit, if it was the first write that the node had captured.
 
