@@ -216,6 +216,23 @@ TEST(Expiration, DeletesRestorablyAtTheLatestTimeThatWasSet) {
   RunWithFixture(test, {});
 }
 
+TEST(Expiration, FollowsTheEndOfProtectionDuringTheRemovalOfItsMarker) {
+  TestClusterOptions options;
+  options.database.collection.pass_interval = 24h;
+  const auto test = [](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    ASSERT_OK(UpdateSettings(fixture.cluster, {.expiry_time = GetWallTime() + 30s}));
+    ASSERT_OK(UpdateSettings(fixture.cluster, {.has_delete_protection = true}));
+    fixture.HoldRequests(StoreOperation::kDelete, "expirations/");
+    fixture.WaitForHeldRequest();
+    ASSERT_OK(UpdateSettings(fixture.cluster, {.has_delete_protection = false}));
+    fixture.ReleaseRequests();
+    SleepFor(10s);
+    EXPECT_FALSE(IsLive(fixture, "db"));
+  };
+  RunWithFixture(test, options);
+}
+
 TEST(Expiration, GarbageCollectionReplacesAMissingMarker) {
   RunWithFixture([](CollectionFixture& fixture) {
     ASSERT_OK(fixture.CreateDatabase("db"));

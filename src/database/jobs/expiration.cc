@@ -18,6 +18,7 @@ constexpr Duration kPollInterval = 2s;
 constexpr Duration kRequestTimeout = 30s;
 constexpr size_t kListPageSize = 256;
 constexpr size_t kDeletionConcurrency = 64;
+constexpr uint64_t kMarkerOffsetCount = 65536;
 
 struct ExpirationMarker {
   std::string key;
@@ -93,9 +94,13 @@ Status ScheduleExpiration(const NodeContext& node, const std::string& name,
                           const Manifest& manifest) {
   const DatabasePolicy& policy = manifest.policy;
   if (!policy.expiry_time || policy.has_delete_protection) return {};
+  // A node that has read an earlier revision, such as a protected one, may be about to delete a
+  // marker with the same expiry time. The offset gives this one another key.
+  const WallTime marker_time =
+      *policy.expiry_time + WallTime::duration(manifest.revision % kMarkerOffsetCount);
   const std::string key =
-      fmt::format("{}{:019}.{}.{}", kMarkerPrefix, policy.expiry_time->time_since_epoch().count(),
-                  name, manifest.database_id.ToString());
+      fmt::format("{}{:019}.{}.{}", kMarkerPrefix, marker_time.time_since_epoch().count(), name,
+                  manifest.database_id.ToString());
   const auto etag = node.stores.default_store->PutObject(
       key, ShareBytes(EncodeEnvelope(kMarkerFormat, "")), {}, MakeRequestContext());
   if (etag) return {};
