@@ -55,6 +55,45 @@ SqlResult<bool> HasParentKeysInCopy(Instance& instance, const DroppedTable& tabl
   return !rows.empty();
 }
 
+// A child key is compared with the affinity and collation of the parent's column, so equal rows do
+// not show that the copy has every parent.
+SqlStatus CheckCopyMatchesChildRows(Instance& instance, const DroppedTable& table,
+                                    const std::string& copy_name) {
+  // No PRAGMA shows the collation of a column.
+  static constexpr char kKeysSql[] = R"sql(
+      SELECT child.name, min(copy.name),
+        group_concat(printf('parent."%w" = +child."%w"', copy.name, key."from"), ' AND ')
+      FROM main.sqlite_master child, pragma_foreign_key_list(child.name, 'main') key,
+        pragma_table_info(?1, 'main') original, pragma_table_info(?2, 'main') copy
+      WHERE child.type = 'table' AND child.name != ?1 COLLATE NOCASE
+        AND key."table" = ?1 COLLATE NOCASE AND original.name = copy.name COLLATE NOCASE
+        AND iif(key."to" ISNULL, original.pk = key.seq + 1, key."to" = copy.name COLLATE NOCASE)
+      GROUP BY child.name, key.id
+      HAVING max(upper(original.type) != upper(copy.type)) OR EXISTS (
+        SELECT 1 FROM main.sqlite_master
+        WHERE name COLLATE NOCASE IN (?1, ?2) AND instr(upper(sql), 'COLLATE')))sql";
+  // The copy may have no index yet. A join gets an automatic one.
+  static constexpr char kOrphanSql[] = R"sql(
+      SELECT 1 FROM main.{0} child LEFT JOIN main.{1} parent ON {3}
+      WHERE parent.{4} ISNULL AND EXISTS (SELECT 1 FROM main.{2} parent WHERE {3}) LIMIT 1)sql";
+  ASSIGN_OR_RETURN(const TextRows keys, QueryRows(instance, kKeysSql, {table.name, copy_name}));
+  for (const TextRow& key : keys) {
+    ASSIGN_OR_RETURN(
+        const TextRows orphans,
+        QueryRows(instance,
+                  fmt::format(kOrphanSql, QuoteIdentifier(key[0]), QuoteIdentifier(copy_name),
+                              QuoteIdentifier(table.name), key[2], QuoteIdentifier(key[1]))));
+    if (orphans.empty()) continue;
+    return MakeSqlError(
+        "SQLITE_CONSTRAINT",
+        "DROP TABLE {0} would leave rows of table {2} without a parent, because a referenced "
+        "column "
+        "has another type or collation in its copy {1}. Keep those, or update the rows first",
+        table.name, copy_name, key[0]);
+  }
+  return {};
+}
+
 }  // namespace
 
 SqlResult<DropMode> SelectDropMode(Instance& instance, const DroppedTable& table,
@@ -75,7 +114,10 @@ SqlResult<DropMode> SelectDropMode(Instance& instance, const DroppedTable& table
         "rebuild the table in one transaction, as drizzle-kit's dialect \"turso\" does",
         table.name, copy_name);
   }
-  if (has_parent_keys && !is_outdated) return DropMode::kReplaceWithCopy;
+  if (has_parent_keys && !is_outdated) {
+    RETURN_IF_ERROR(CheckCopyMatchesChildRows(instance, table, copy_name));
+    return DropMode::kReplaceWithCopy;
+  }
   if (conditions.enforces_foreign_keys) RETURN_IF_ERROR(CheckDropKeepsOtherTables(instance, table));
   return DropMode::kDefault;
 }

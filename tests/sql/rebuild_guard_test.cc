@@ -88,6 +88,37 @@ SQL_TEST(RebuildGuardTest, DropsAParentWithoutActionsOnlyIfItsCopyHasEveryKey) {
   }
 }
 
+SQL_TEST(RebuildGuardTest, KeepsAParentWhoseCopyWouldNotMatchAChildRow) {
+  struct Case {
+    const char* original_type;
+    const char* copy_type;
+    const char* parent_key;
+    const char* child_key;
+    const char* error_code;
+  };
+  for (const Case& test : {Case{"TEXT COLLATE NOCASE", "TEXT", "'a'", "'A'", "SQLITE_CONSTRAINT"},
+                           Case{"TEXT COLLATE NOCASE", "TEXT", "'a'", "'a'", ""},
+                           Case{"TEXT", "TEXT COLLATE NOCASE", "'a'", "NULL", ""},
+                           Case{"INTEGER", "TEXT", "1", "1.0", "SQLITE_CONSTRAINT"},
+                           Case{"TEXT", "BLOB", "'1'", "1", "SQLITE_CONSTRAINT"},
+                           Case{"INTEGER", "TEXT", "1", "1", ""}}) {
+    for (const char* parent_columns : {"", "(tenant, id)"}) {
+      TestDatabase database;
+      TestSession(database).RunScript(fmt::format(
+          R"(CREATE TABLE parent(tenant, id {}, PRIMARY KEY (tenant, id));
+          CREATE TABLE __new_parent(tenant, id {}, PRIMARY KEY (tenant, id));
+          CREATE TABLE child(a, b, FOREIGN KEY (a, b) REFERENCES parent {});
+          INSERT INTO parent VALUES (7, {}); INSERT INTO child VALUES (7, {});
+          INSERT INTO __new_parent SELECT * FROM parent)",
+          test.original_type, test.copy_type, parent_columns, test.parent_key, test.child_key));
+      TestSession session(database);
+      EXPECT_EQ(session.RunSql("DROP TABLE parent").error_code, test.error_code)
+          << test.original_type << " to " << test.copy_type << " with " << test.child_key;
+      EXPECT_EQ(session.QueryValue("SELECT count(*) FROM pragma_foreign_key_check"), Value(0));
+    }
+  }
+}
+
 constexpr char kCopiedBlocksSql[] = R"(
     CREATE TABLE posts(id INTEGER PRIMARY KEY);
     CREATE TABLE blocks(id INTEGER PRIMARY KEY, post REFERENCES posts ON DELETE CASCADE);
