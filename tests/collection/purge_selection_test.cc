@@ -79,6 +79,88 @@ TEST(PurgeSelection, JobCountsADatabaseOnceIfItIsDeletedDuringTheSelection) {
   }
 }
 
+Result<Job> StartJobByLabel(CollectionFixture& fixture, const std::string& account) {
+  return fixture.cluster.CallAdministration(
+      "us-0", &Administration::StartJob,
+      FleetJobRequest{.kind = FleetJobKind::kPurge,
+                      .selector = {.labels = {{"account", account}}}});
+}
+
+Status SetAccountLabel(CollectionFixture& fixture, const std::string& account) {
+  RETURN_IF_ERROR(
+      fixture.cluster.CallAdministration("eu-0", &Administration::UpdateDatabase, "db",
+                                         DatabaseSettings{.labels = Labels{{"account", account}}}));
+  return {};
+}
+
+TEST(PurgeSelection, JobSparesARelocatedDatabaseThatLosesItsLabelAndIsDeletedDuringTheSearch) {
+  for (const bool reuses_name : {false, true}) {
+    const auto test = [&](CollectionFixture& fixture) {
+      TestCluster& cluster = fixture.cluster;
+      ASSERT_OK(cluster.CreateItemsDatabase("eu-0"));
+      const CommitToken token = cluster.InspectDatabase("us-0").token;
+      ASSERT_OK(SetAccountLabel(fixture, "closed"));
+      ASSERT_OK(cluster.CallAdministration("us-0", &Administration::UpdateDatabase, "db",
+                                           DatabaseSettings{"us"}));
+      while (cluster.InspectDatabase("us-0").data_region != "us") SleepFor(1s);
+      SleepFor(10s);
+      fixture.HoldRequests(StoreOperation::kGet, "job-selections/");
+      ASSERT_OK_AND_ASSIGN(const Job started, StartJobByLabel(fixture, "closed"));
+      fixture.WaitForHeldRequest();
+      ASSERT_OK(SetAccountLabel(fixture, "open"));
+      fixture.ReleaseRequests();
+      fixture.HoldRequests(StoreOperation::kGet, "relocated/");
+      fixture.WaitForHeldRequest();
+      ASSERT_OK(fixture.DeleteDatabase("db"));
+      if (reuses_name) ASSERT_OK(fixture.CreateDatabase("db"));
+      fixture.ReleaseRequests();
+      EXPECT_EQ(fixture.WaitForJob(started.id).value().state, JobState::kSucceeded);
+      EXPECT_THAT(fixture.ListPaths("deleted/"), testing::SizeIs(1));
+      EXPECT_ERROR(fixture.cluster.CallAdministration("us-0", &Administration::InspectJob,
+                                                      token.database_id),
+                   ErrorCode::kNotFound, "");
+    };
+    RunWithFixture(test, MakeOptions());
+  }
+}
+
+// The first job is cancelled between its tombstone and the job of the purge, or after that.
+TEST(PurgeSelection, RepeatedJobWaitsForThePurgeThatACancelledJobHasBegun) {
+  for (const bool has_first_pass : {false, true}) {
+    for (const bool reuses_name : {false, true}) {
+      TestClusterOptions options = MakeOptions();
+      options.database.collection.grace_period = 3min;
+      const auto test = [&](CollectionFixture& fixture) {
+        TestCluster& cluster = fixture.cluster;
+        ASSERT_OK_AND_ASSIGN(const CommitToken token, fixture.CreateDatabase("db"));
+        ASSERT_OK(SetAccountLabel(fixture, "closed"));
+        fixture.bucket.SetInterceptor([&](const InterceptedRequest& request, RequestBehavior&) {
+          if (!has_first_pass && IsPut(request, "running-jobs/" + token.database_id.ToString()) &&
+              cluster.IsRunning("us-0"))
+            cluster.KillNode("us-0");
+        });
+        ASSERT_OK_AND_ASSIGN(const Job first, StartJobByLabel(fixture, "closed"));
+        SleepFor(3s);
+        ASSERT_OK(cluster.CallAdministration("eu-0", &Administration::CancelJob, first.id));
+        fixture.bucket.SetInterceptor(nullptr);
+        if (!cluster.IsRunning("us-0")) cluster.StartNode("us-0");
+        SleepFor(10s);
+        if (reuses_name) ASSERT_OK(fixture.CreateDatabase("db"));
+
+        ASSERT_OK_AND_ASSIGN(const Job other, StartJobByLabel(fixture, "open"));
+        EXPECT_EQ(fixture.WaitForJob(other.id).value().total_count, 0);
+        ASSERT_OK_AND_ASSIGN(const Job second, StartJobByLabel(fixture, "closed"));
+        EXPECT_EQ(fixture.WaitForJob(second.id).value().total_count, 1);
+        ASSERT_OK_AND_ASSIGN(
+            const Job purge,
+            cluster.CallAdministration("us-0", &Administration::InspectJob, token.database_id));
+        EXPECT_EQ(purge.state, JobState::kSucceeded);
+      };
+      RunWithFixture(test, options);
+    }
+  }
+}
+
 TEST(PurgeSelection, JobReportsADamagedDeletedManifest) {
   const auto test = [](CollectionFixture& fixture) {
     ASSERT_OK(fixture.CreateDatabase("db"));

@@ -4,9 +4,11 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <set>
 
 #include "database/common/retry.h"
 #include "database/jobs/job_reconciler.h"
+#include "database/jobs/pending_purges.h"
 
 namespace wakedb {
 namespace {
@@ -97,11 +99,12 @@ class FleetWorker {
         SelectionPage page,
         selects_live ? SelectLiveDatabases(node_, services_.catalog, request.selector, cursor)
                      : SelectDeletedDatabases(node_, request.selector, cursor, MakeStepContext()));
+    if (!selects_live && !page.next_cursor)
+      RETURN_IF_ERROR(AddPendingPurges(request.selector, page));
     if (!selects_live) RETURN_IF_ERROR(RemoveSelectedDatabases(initial, page));
     std::optional<UniqueId> selection_id;
     // RemoveSelectedDatabases() needs those of a purge's dry run too.
-    if (!page.databases.empty() &&
-        (!request.is_dry_run || (selects_live && request.kind == FleetJobKind::kPurge))) {
+    if (!page.databases.empty() && (!request.is_dry_run || request.kind == FleetJobKind::kPurge)) {
       ASSIGN_OR_RETURN(selection_id,
                        WriteSelection(node_.stores, page.databases, MakeStepContext()));
     }
@@ -118,6 +121,19 @@ class FleetWorker {
                                 ? FleetPhase::kSelectingDeleted
                                 : FleetPhase::kRunning;
     });
+  }
+
+  Status AddPendingPurges(const DatabaseSelector& selector, SelectionPage& last_page) {
+    ASSIGN_OR_RETURN(auto pending, SelectPendingPurges(node_.stores, selector));
+    std::set<DatabaseId> ids;
+    for (const SelectedDatabase& database : last_page.databases) ids.insert(database.database_id);
+    for (SelectedDatabase& database : pending) {
+      if (database.database_id == DatabaseId() || !ids.contains(database.database_id))
+        last_page.databases.push_back(std::move(database));
+    }
+    // An earlier page of deleted databases can have them too.
+    live_ids_.reset();
+    return {};
   }
 
   // A database that was deleted after its page of live databases is in a page of deleted ones too.

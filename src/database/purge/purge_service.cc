@@ -91,10 +91,15 @@ Result<std::vector<Job>> PurgeService::PurgeDatabases(const std::string& name,
 Status PurgeService::CheckMayPurge(const PurgeTarget& target, const RequestConditions& conditions,
                                    const StoreContext& context) {
   if (conditions.selector) {
-    ASSIGN_OR_RETURN(
-        const std::optional<Manifest> deleted,
-        ReadDeletedManifest(node_.stores.GetStore(target.home_region),
-                            MakeDeletedManifestPath(target.name, target.storage_id), context));
+    // `target` can have a storage id that the database left before its deletion.
+    ASSIGN_OR_RETURN(const auto locations, FindStorageLocations(node_.stores, target, context));
+    std::optional<Manifest> deleted;
+    for (const auto& [region, storage_id] : locations | std::views::reverse) {
+      ASSIGN_OR_RETURN(
+          deleted, ReadDeletedManifest(node_.stores.GetStore(region),
+                                       MakeDeletedManifestPath(target.name, storage_id), context));
+      if (deleted) break;
+    }
     // A permanent deletion has taken effect with its tombstone.
     if (!deleted) return {};
     RETURN_IF_ERROR(CheckSelector(target.name, *deleted, conditions));

@@ -229,7 +229,10 @@ class TargetSearch {
       }
     }
     ASSIGN_OR_RETURN(const Manifest home, ReadHomeManifest(stores_, name_, context_));
-    return !home.is_tombstone && home.database_id == target.database_id;
+    if (home.database_id != target.database_id) return false;
+    // It was deleted during the search, and its deleted manifest may not be stored yet (D1).
+    if (home.is_tombstone && home.is_restorable) return MakeChangeError(name_);
+    return !home.is_tombstone;
   }
 
   Result<std::vector<PurgeTarget>> SelectTargets() {
