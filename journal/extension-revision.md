@@ -36,6 +36,16 @@ and calls the extension's decoder and escapes, so invalid UTF-8 has the same res
 | A literal | 35 | 41 |
 | `\d{5}@` | 69 | 60 |
 
+## An independent check
+
+Eleven schemas went through a mixed cluster, the rise of the level under writes and with open transactions, replicas, forks, restores, backups, exports and `VACUUM`. No lookup missed a row.
+At level 4, 3,000 random vector calls had the bits of 0.4.0. The check found [sql-601](bugs/sql-601-ordered-series-times-out.md), [sql-602](bugs/sql-602-graph-deletion-never-ends.md) and [sql-603](bugs/sql-603-unclosed-regexp-groups-overflow-stack.md).
+
+0.4.0 accepts a few malformed patterns, such as `[a.-]+(?:x)[a]`, because its class swallows the malformed part. At level 5 an index with one fails its table's writes until it is dropped, and `verify` names it.
+Falling back to the old matcher would keep wrong results, so the changelog has an upgrade step instead.
+
+The comparison with libSQL skips the kinds of pattern for which libSQL is wrong: 3,452 of 20,000, of which 582 differed. No other pattern differed. A second quantifier had no other generated test, so it now has one.
+
 ## Why the earlier comparison missed these bugs
 
 Its reference was libSQL, which has an older version of the same `regexp.c`, and it never put a condition on `generate_series`. `function_references.test.js` uses independent references: JavaScript's `RegExp`, and a table with the rows of the series.

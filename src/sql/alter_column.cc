@@ -63,10 +63,7 @@ class ColumnAlteration {
         (changes_type || column.default_value != old_column->default_value)) {
       RETURN_IF_ERROR(RewriteValues({&column, 1}));
     }
-    RETURN_IF_ERROR(EditSchema(fmt::format("UPDATE {}.sqlite_master SET sql = ?2 WHERE type = "
-                                           "'table' AND name = ?1 COLLATE NOCASE",
-                                           schema_),
-                               {table_, new_sql}));
+    RETURN_IF_ERROR(StoreCreateSql(new_sql));
     if (changes_type || column.is_generated || HasKeyword(old_definition, "COLLATE") ||
         HasKeyword(statement_.definition, "COLLATE")) {
       // The UPDATE must find the old index entries, and skips an index of no assigned column.
@@ -167,6 +164,23 @@ class ColumnAlteration {
         "ALTER COLUMN cannot add, remove or change PRIMARY KEY, AUTOINCREMENT, "
         "UNIQUE or GENERATED on {}.{}: keep them in the new definition, or rebuild the table",
         table_, statement_.column);
+  }
+
+  // SQLite reports a schema that it cannot load as corruption. It has just loaded the old one, so
+  // the cause is an index that the new definition invalidates, such as a vector index.
+  SqlStatus StoreCreateSql(std::string_view create_sql) {
+    const SqlStatus status =
+        EditSchema(fmt::format("UPDATE {}.sqlite_master SET sql = ?2 WHERE type = "
+                               "'table' AND name = ?1 COLLATE NOCASE",
+                               schema_),
+                   {table_, create_sql});
+    if (status || !status.error().message.starts_with("malformed database schema")) return status;
+    constexpr std::string_view kCausePrefix = ") - ";
+    const std::string_view message = status.error().message;
+    const size_t offset = message.find(kCausePrefix);
+    if (offset == std::string_view::npos) return status;
+    return MakeSqlError("SQLITE_ERROR", "cannot apply ALTER COLUMN to {}.{}: {}", table_,
+                        statement_.column, message.substr(offset + kCausePrefix.size()));
   }
 
   // Runs `sql`, which changes sqlite_master, and makes every connection reload the schema.

@@ -1,5 +1,7 @@
 #include "sql/vector_graphs.h"
 
+#include <absl/strings/numbers.h>
+
 #include "sql/tokenizer.h"
 
 namespace wakedb {
@@ -19,10 +21,17 @@ SqlStatus DropGraph(Instance& instance, const std::string& index_name) {
       QueryText(instance, "DROP TABLE main." + QuoteIdentifier(index_name + "_shadow")));
   // Each VACUUM of libSQL duplicates the row, and a deletion by primary key removes only one.
   const std::string sql = fmt::format("DELETE FROM {} WHERE name = ? RETURNING 1", kMetadataTable);
-  while (true) {
+  // A trigger can insert the row again, so the initial row count bounds the deletions.
+  ASSIGN_OR_RETURN(const auto count_text,
+                   QueryText(instance, fmt::format("SELECT count(*) FROM {}", kMetadataTable)));
+  int64_t row_count = 0;
+  if (!absl::SimpleAtoi(count_text.value_or(""), &row_count))
+    return MakeSqlError("SQLITE_INTERNAL", "cannot count the rows of {}", kMetadataTable);
+  for (; row_count > 0; --row_count) {
     ASSIGN_OR_RETURN(const TextRows rows, QueryRows(instance, sql, {index_name}));
-    if (rows.empty()) return {};
+    if (rows.empty()) break;
   }
+  return {};
 }
 
 }  // namespace

@@ -90,6 +90,25 @@ test("added functions", async (context) => {
     assert.deepEqual(differences.slice(0, 10), []);
   });
 
+  await context.test("a second quantifier of REGEXP repeats the quantified term", async () => {
+    const cases = [];
+    for (const atom of ["a", "(ab?)", "(a|b)"]) {
+      for (const first of QUANTIFIERS) {
+        // A "?" would make the first one lazy.
+        for (const second of QUANTIFIERS.filter((quantifier) => !quantifier.startsWith("?"))) {
+          const reference = new RegExp(`^(${atom}${first})${second}$`);
+          for (const text of ["", "a", "b", "aa", "ab", "aaa", "aaba", "aaaaa", "aaaaaaaaaa"])
+            cases.push([`^${atom}${first}${second}$`, text, Number(reference.test(text))]);
+        }
+      }
+    }
+    const differences = await selectColumn(client, {
+      sql: "SELECT value FROM json_each(?) WHERE value ->> 2 IS NOT regexp(value ->> 0, value ->> 1)",
+      args: [JSON.stringify(cases)],
+    });
+    assert.deepEqual(differences.slice(0, 10), []);
+  });
+
   await context.test("REGEXP accepts long repetitions, and names a syntax error", async () => {
     for (const [pattern, text, expected] of [
       ["^[a-zA-Z0-9._]{1,128}$", "a".repeat(128), 1n],
@@ -98,6 +117,7 @@ test("added functions", async (context) => {
       ["^(ab){2}{2}$", "abababab", 1n],
       ["^[^a]?*$", "bc", 1n],
       ["^a|b", "cb", 0n],
+      [`${"(".repeat(2047)}a${")".repeat(2047)}`, "a", 1n],
       ["a\\x00", "a", 0n],
     ]) {
       const statement = { sql: "SELECT ? REGEXP ?", args: [text, pattern] };
@@ -108,6 +128,7 @@ test("added functions", async (context) => {
       ["a{}", /without a number/],
       ["a{2", /unmatched '\{'/],
       ["(a", /unmatched '\('/],
+      ["(".repeat(4096), /unmatched '\('/],
       ["a)", /unrecognized character/],
       ["[a-", /unclosed '\['/],
       ["a\\", /unknown \\ escape/],
@@ -179,6 +200,12 @@ test("added functions", async (context) => {
       ["generate_series(1) WHERE value <= 10 ORDER BY value DESC LIMIT 3", [10n, 9n, 8n]],
       ["generate_series(1) WHERE value > 5 LIMIT 2", [6n, 7n]],
       ["generate_series(1, 1e18) LIMIT 1 OFFSET 100000000000000000", [100000000000000001n]],
+      // A sort of these series would exceed the statement's timeout.
+      ["generate_series(1) ORDER BY value LIMIT 2", [1n, 2n]],
+      ["generate_series(1) ORDER BY value DESC LIMIT 1 OFFSET 1", [2n ** 32n - 2n]],
+      ["generate_series(1) WHERE value > 5 ORDER BY value LIMIT 2", [6n, 7n]],
+      ["generate_series(1, 1e18) ORDER BY rowid DESC LIMIT 1", [10n ** 18n]],
+      ["generate_series WHERE value >= 5 ORDER BY 1 LIMIT 2", [5n, 6n]],
       ["generate_series WHERE value BETWEEN 2 AND 3", [2n, 3n]],
       ["generate_series WHERE value = 'a'", []],
     ])

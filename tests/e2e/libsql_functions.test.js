@@ -31,7 +31,7 @@ const CONVERSIONS = Object.keys(COLUMN_TYPES);
 const FAILURE = "failure";
 // libSQL is wrong for a second quantifier, a term after "$", a final backslash, and a named class in
 // brackets. function_references.test.js covers those.
-const FAULTY_LIBSQL_PATTERN = /[*+?}][*+?{]|\$.|\\$|\[.*\\[dw]/;
+const FAULTY_LIBSQL_PATTERN = /[*+?}][*+?{]|\$.|\\$|\[[^\]]*\\[dw]/;
 
 function openFile(context, path) {
   const client = createClient({ url: `file:${path}` });

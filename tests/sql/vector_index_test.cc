@@ -41,6 +41,42 @@ SQL_TEST(VectorIndexTest, AnInsertionSearchesTheEarlierState) {
   }
 }
 
+SQL_TEST(VectorIndexTest, ARightJoinReturnsEveryMatchIfKeysHaveMixedTypes) {
+  for (const char* key : {"'b'", "x'62'", "2.5"}) {
+    SCOPED_TRACE(key);
+    TestDatabase database;
+    TestSession session(database);
+    session.RunScript(fmt::format(R"(
+        CREATE TABLE item (key PRIMARY KEY, v F32_BLOB(2)) WITHOUT ROWID;
+        CREATE INDEX near ON item (libsql_vector_idx(v));
+        INSERT INTO item VALUES (1, '[1, 0]'), ({0}, '[1, 1]');
+        CREATE TABLE favorite AS SELECT {0} AS key)",
+                                  key));
+    for (const char* kind : {"RIGHT", "FULL"}) {
+      EXPECT_EQ(session.QueryValue(fmt::format("SELECT count(id) FROM favorite {} JOIN "
+                                               "vector_top_k('near', '[1, 0]', 2) ON id = key",
+                                               kind)),
+                Value(int64_t{2}));
+    }
+  }
+}
+
+SQL_TEST(VectorIndexTest, DropsAGraphWhoseMetadataATriggerRestores) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(kSchemaSql);
+  session.RunScript(R"(CREATE TABLE libsql_vector_meta_shadow (name, metadata);
+      INSERT INTO libsql_vector_meta_shadow VALUES ('near', 0);
+      CREATE TRIGGER restore AFTER DELETE ON libsql_vector_meta_shadow BEGIN
+        SELECT raise(ABORT, 'the deletion is repeated') WHERE old.metadata = 100;
+        INSERT INTO libsql_vector_meta_shadow VALUES (old.name, old.metadata + 1);
+      END;
+      CREATE TABLE near_shadow (index_key, data))");
+  session.RunScript("DELETE FROM item WHERE id = 1");
+  EXPECT_EQ(session.QueryValue("SELECT count(*) FROM sqlite_schema WHERE name = 'near_shadow'"),
+            Value(int64_t{0}));
+}
+
 SQL_TEST(VectorIndexTest, FollowsWritesAndSchemaChanges) {
   TestDatabase database;
   TestSession session(database);
@@ -91,7 +127,7 @@ SQL_TEST(VectorIndexTest, RefusesEveryWriteOfAnInvalidVector) {
   }
   for (const char* sql : {"ALTER TABLE item ALTER COLUMN v TO v TEXT",
                           "CREATE UNIQUE INDEX other ON item (libsql_vector_idx(v))"}) {
-    EXPECT_THAT(session.RunSql(sql).error_message, testing::HasSubstr("invalid vector index"));
+    EXPECT_STEP_ERROR(session.RunSql(sql), "SQLITE_ERROR", "invalid vector index") << sql;
     EXPECT_EQ(SearchIndex(session), Value("2,4,1"));
   }
 }

@@ -12,6 +12,8 @@
 
 // The bits of the extension's plan. The operands of constraints on `value` are the last arguments.
 enum {
+  kIsDescending = 0x08,
+  kIsAscending = 0x10,
   kHasLimit = 0x20,
   kHasEqualityOrLowerBound = 0x380,
   kHasUpperBound = 0x3000,
@@ -24,8 +26,19 @@ static bool IsLimitOrOffset(const struct sqlite3_index_constraint* constraint) {
          constraint->op == SQLITE_INDEX_CONSTRAINT_OFFSET;
 }
 
+// The extension orders its rows only for `value`, and only if it has both START and STOP. Otherwise
+// SQLite would sort billions of rows to return the first ones.
+static int PlanOrderedSeries(sqlite3_vtab* table, sqlite3_index_info* plan) {
+  const int code = seriesBestIndex(table, plan);
+  if (code == SQLITE_OK && plan->nOrderBy > 0 && plan->aOrderBy[0].iColumn < SERIES_COLUMN_START) {
+    plan->idxNum |= plan->aOrderBy[0].desc ? kIsDescending : kIsAscending;
+    plan->orderByConsumed = true;
+  }
+  return code;
+}
+
 static int PlanSeries(sqlite3_vtab* table, sqlite3_index_info* plan) {
-  int code = seriesBestIndex(table, plan);
+  int code = PlanOrderedSeries(table, plan);
   const bool returns_final_rows =
       (plan->idxNum & kHasValueConstraint) == 0 && (plan->nOrderBy == 0 || plan->orderByConsumed);
   if (code == SQLITE_OK && (plan->idxNum & kHasLimit) != 0 && !returns_final_rows) {
@@ -33,7 +46,7 @@ static int PlanSeries(sqlite3_vtab* table, sqlite3_index_info* plan) {
       plan->aConstraintUsage[index] = (struct sqlite3_index_constraint_usage){};
       if (IsLimitOrOffset(&plan->aConstraint[index])) plan->aConstraint[index].usable = false;
     }
-    code = seriesBestIndex(table, plan);
+    code = PlanOrderedSeries(table, plan);
   }
   for (int index = 0; index < plan->nConstraint; ++index) {
     const struct sqlite3_index_constraint* const constraint = &plan->aConstraint[index];

@@ -55,6 +55,7 @@ typedef struct {
   Pattern* pattern;
   // Only `sIn` and `zErr` are used. After an error, the pattern's content is undefined.
   ReCompiled input;
+  int open_group_count;
 } Compiler;
 
 static const char kOutOfMemory[] = "out of memory";
@@ -169,6 +170,15 @@ static bool ReadClassMembers(Compiler* compiler) {
 
 static bool CompileAlternatives(Compiler* compiler);
 
+// Each open group needs a byte for its ")". That bounds the recursion at half the pattern's length.
+static bool CompileGroup(Compiler* compiler) {
+  const ReInput* const text = &compiler->input.sIn;
+  const bool is_closed = ++compiler->open_group_count <= text->mx - text->i &&
+                         CompileAlternatives(compiler) && SkipByte(compiler, ')');
+  --compiler->open_group_count;
+  return is_closed || ReportError(compiler, "unmatched '('");
+}
+
 static bool CompileAtom(Compiler* compiler) {
   const int first_range = compiler->pattern->range_count;
   switch (PeekByte(compiler, 0)) {
@@ -183,10 +193,7 @@ static bool CompileAtom(Compiler* compiler) {
     default:
       break;
   }
-  if (SkipByte(compiler, '(')) {
-    return CompileAlternatives(compiler) &&
-           (SkipByte(compiler, ')') || ReportError(compiler, "unmatched '('"));
-  }
+  if (SkipByte(compiler, '(')) return CompileGroup(compiler);
   if (SkipByte(compiler, '^')) return AppendInstruction(compiler, kAssertStart, 0);
   if (SkipByte(compiler, '$')) return AppendInstruction(compiler, kAssertEnd, 0);
   if (PeekByte(compiler, 0) == '\\' && PeekByte(compiler, 1) == 'b') {

@@ -22,6 +22,7 @@ typedef struct {
   size_t match_count;
   size_t capacity;
   size_t position;
+  bool has_only_integer_keys;
 } SearchCursor;
 
 // An undefined distance follows all others, and the key orders equal ones.
@@ -224,6 +225,10 @@ static int StartSearch(sqlite3_vtab_cursor* base, int, const char*, int,
     if (error != NULL) base->pVtab->zErrMsg = sqlite3_mprintf("vector_top_k(): %z", error);
     return code;
   }
+  cursor->has_only_integer_keys = true;
+  for (size_t index = 0; index < cursor->match_count; ++index)
+    cursor->has_only_integer_keys &=
+        sqlite3_value_type(cursor->matches[index].key) == SQLITE_INTEGER;
   for (int index = 0; index < kArgumentCount; ++index)
     cursor->arguments[index] = sqlite3_value_dup(arguments[index]);
   return SQLITE_OK;
@@ -297,12 +302,13 @@ static int ReadColumn(sqlite3_vtab_cursor* base, sqlite3_context* context, int c
   return SQLITE_OK;
 }
 
-// As in libSQL, a key that is no integer has the row's rank as its rowid.
+// As in libSQL, a key that is no integer has the row's rank as its rowid. The result's other rows
+// then have theirs too, because a RIGHT JOIN needs unique rowids.
 static int ReadRowid(sqlite3_vtab_cursor* base, sqlite3_int64* rowid) {
   const SearchCursor* const cursor = (SearchCursor*)base;
   sqlite3_value* const key = cursor->matches[cursor->position].key;
-  *rowid = sqlite3_value_type(key) == SQLITE_INTEGER ? sqlite3_value_int64(key)
-                                                     : (sqlite3_int64)cursor->position;
+  *rowid =
+      cursor->has_only_integer_keys ? sqlite3_value_int64(key) : (sqlite3_int64)cursor->position;
   return SQLITE_OK;
 }
 
