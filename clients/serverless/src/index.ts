@@ -1,5 +1,5 @@
 import * as serverless from "@tursodatabase/serverless";
-import { CheckedSession, requireCompleteCursors } from "./session.js";
+import { CheckedSession } from "./session.js";
 import { StatementQueue } from "./statement-queue.js";
 
 export { DatabaseError, TimeoutError } from "@tursodatabase/serverless";
@@ -7,7 +7,9 @@ export type { Config, Statement, Transaction } from "@tursodatabase/serverless";
 
 /** The private fields of the driver's classes. The package depends on one exact version of it. */
 interface DriverFields {
-  session: serverless.Session;
+  config: serverless.Config;
+  isOpen: boolean;
+  defaultSafeIntegerMode: boolean;
   execLock: StatementQueue;
 }
 
@@ -35,20 +37,43 @@ export class Connection extends serverless.Connection {
   override transactionAsync(body: TransactionBody): TransactionFunction {
     // The driver rejects an invalid `body`.
     super.transactionAsync(body);
-    const transaction = super.transactionAsync((handle, ...args: unknown[]) => {
-      requireCompleteCursors((handle as unknown as DriverFields).session);
-      return body(handle, ...args) as unknown;
-    }) as Record<string, (...args: unknown[]) => Promise<unknown>>;
     const variants = Object.fromEntries(
       ["default", "deferred", "concurrent", "immediate", "exclusive"].map((mode) => [
         mode,
         (...args: unknown[]) =>
-          transaction[mode](...args).finally(() => this.#session.recordOutsideCommit()),
+          this.#runTransaction(mode === "default" ? "" : mode.toUpperCase(), body, args),
       ]),
     );
     for (const variant of Object.values(variants))
       Object.assign(variant, variants, { database: this });
     return variants.default;
+  }
+
+  /** The driver's own transaction would begin on a session that has none of the corrections. */
+  async #runTransaction(mode: string, body: TransactionBody, args: unknown[]): Promise<unknown> {
+    const { config, isOpen, defaultSafeIntegerMode } = this as unknown as DriverFields;
+    if (!isOpen) throw new TypeError("The database connection is not open");
+    const session = new CheckedSession(config);
+    // A concurrent transaction with a staleness bound takes its snapshot from a replica.
+    session.recordOutsideCommit();
+    const transaction = new serverless.Transaction(session, defaultSafeIntegerMode);
+    try {
+      await transaction.exec(`BEGIN ${mode}`);
+      try {
+        const result: unknown = await body(transaction, ...args);
+        await transaction.exec("COMMIT");
+        return result;
+      } catch (error) {
+        await transaction.exec("ROLLBACK").catch(() => {});
+        throw error;
+      } finally {
+        // A failed transaction can also have read a newer state than the connection's stream.
+        this.#session.recordOutsideCommit();
+      }
+    } finally {
+      transaction.finish();
+      await session.close();
+    }
   }
 }
 
