@@ -61,9 +61,10 @@ Status IndexRebuilder::RunRebuild(std::shared_ptr<Primary> primary) {
   const QueryRequest request{.program = {{{Step::Kind::kSequence, "BEGIN IMMEDIATE; COMMIT"}}},
                              .closes_session = true};
   const TimePoint now = GetTime();
-  ASSIGN_OR_RETURN(const QueryAnswer answer,
-                   executor_.ExecuteQuery(std::move(primary), {envelope, request, nullptr, now,
-                                                               now + kWriteLockTimeout}));
+  ASSIGN_OR_RETURN(const QueryAnswer answer, executor_.ExecuteQuery(std::move(primary),
+                                                                    {envelope, request, nullptr,
+                                                                     now, now + kWriteLockTimeout},
+                                                                    /*is_index_rebuild=*/true));
   StepErrorVisitor visitor;
   RETURN_IF_ERROR(DecodeResults(answer.response.results, visitor));
   return visitor.status;

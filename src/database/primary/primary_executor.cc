@@ -40,7 +40,7 @@ Result<QueryAnswer> ExecuteWithoutWrites(const NodeContext& node, IndexRebuilder
 }  // namespace
 
 Result<QueryAnswer> PrimaryExecutor::ExecuteQuery(std::shared_ptr<Primary> primary,
-                                                  const ActiveQuery& query) {
+                                                  const ActiveQuery& query, bool is_index_rebuild) {
   primary->PrefetchReadState();
   const std::shared_ptr<Primary> claiming_primary =
       primary->GetState() == Primary::State::kClaiming ? primary : nullptr;
@@ -55,7 +55,7 @@ Result<QueryAnswer> PrimaryExecutor::ExecuteQuery(std::shared_ptr<Primary> prima
     RETURN_IF_ERROR(binding.primary->WaitForState(Primary::State::kClosed, query.deadline));
     return MakeError(ErrorCode::kFenced, "database {} was released", binding.primary->GetName());
   }
-  Result<QueryAnswer> answer = ExecuteOnBinding(std::move(binding), query);
+  Result<QueryAnswer> answer = ExecuteOnBinding(std::move(binding), query, is_index_rebuild);
   if (answer || !claiming_primary) return answer;
   return std::unexpected(ValidateError(*claiming_primary, answer.error(), query.deadline));
 }
@@ -74,7 +74,8 @@ Result<QueryAnswer> PrimaryExecutor::ExecuteBoundQuery(const ActiveQuery& query)
 }
 
 Result<QueryAnswer> PrimaryExecutor::ExecuteOnBinding(SessionBinding binding,
-                                                      const ActiveQuery& query) {
+                                                      const ActiveQuery& query,
+                                                      bool is_index_rebuild) {
   RETURN_IF_ERROR(binding.primary->CheckTokenIsNotRevoked(query.request.token_issue_time));
   binding.primary->GetRequestCounter().RecordRequest(query.arrival_time,
                                                      query.envelope.is_stateless_read);
@@ -82,10 +83,10 @@ Result<QueryAnswer> PrimaryExecutor::ExecuteOnBinding(SessionBinding binding,
   // A refusal would roll back the session's transaction.
   if (Status admitted = binding.primary->AdmitRequest(); !query.envelope.session.binding)
     RETURN_IF_ERROR(admitted);
-  Result<QueryAnswer> answer =
-      !query.envelope.is_stateless_read && binding.primary->GetPolicy().is_read_only
-          ? ExecuteWithoutWrites(node_, index_rebuilder_, binding, query)
-          : ExecuteOnPrimary(node_, index_rebuilder_, binding, query);
+  Result<QueryAnswer> answer = !query.envelope.is_stateless_read && !is_index_rebuild &&
+                                       binding.primary->GetPolicy().is_read_only
+                                   ? ExecuteWithoutWrites(node_, index_rebuilder_, binding, query)
+                                   : ExecuteOnPrimary(node_, index_rebuilder_, binding, query);
   // The session repeats a stateless read that has left a transaction open.
   if (answer && binding.HasState() && !query.envelope.is_stateless_read) {
     binding.may_have_temporary_state |=

@@ -15,14 +15,17 @@ class PrimaryExecutor {
  public:
   explicit PrimaryExecutor(const NodeContext& node) : node_(node) {}
 
-  // For a session without a binding.
-  Result<QueryAnswer> ExecuteQuery(std::shared_ptr<Primary> primary, const ActiveQuery& query);
+  // For a session without a binding. `read_only` does not apply if `is_index_rebuild`, because that
+  // write changes no row.
+  Result<QueryAnswer> ExecuteQuery(std::shared_ptr<Primary> primary, const ActiveQuery& query,
+                                   bool is_index_rebuild = false);
   Result<QueryAnswer> ExecuteBoundQuery(const ActiveQuery& query);
 
   BindingTable<SessionBinding>& GetBindings() { return bindings_; }
 
  private:
-  Result<QueryAnswer> ExecuteOnBinding(SessionBinding binding, const ActiveQuery& query);
+  Result<QueryAnswer> ExecuteOnBinding(SessionBinding binding, const ActiveQuery& query,
+                                       bool is_index_rebuild = false);
 
   const NodeContext& node_;
   IndexRebuilder index_rebuilder_{*this};

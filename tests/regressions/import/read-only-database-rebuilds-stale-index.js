@@ -29,6 +29,9 @@ for (let index = 0; index < 5; ++index) {
   checkError = (await runPipeline(node, "catalog", "PRAGMA foreign_key_check")).errors[0];
   await sleep(1000);
 }
+const writeError = (await runPipeline(node, "catalog", "DELETE FROM review")).errors[0];
+if (!IS_CONTROL && writeError?.code !== "SQLITE_READONLY")
+  reportVerdict(true, `a write after the rebuild got ${writeError?.code ?? "no error"}`);
 reportVerdict(
   rowsRead > 10 || checkError !== undefined,
   `the fifth lookup by a unique key has rows_read=${rowsRead}; foreign_key_check: ${checkError?.message ?? "ok"}`,
