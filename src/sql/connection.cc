@@ -99,8 +99,12 @@ class SqliteConnection final : public Connection {
 
   bool IsBoundToSession() const override {
     if (!state_) return false;
-    return IsInTransaction() || state_->transaction.InterceptsStatements() ||
-           state_->authorizer.HasCreatedTemporaryObject() || state_->has_assigned_auto_vacuum;
+    return IsInTransaction() || state_->transaction.InterceptsStatements() || HasTemporaryState();
+  }
+
+  bool HasTemporaryState() const override {
+    return state_ &&
+           (state_->authorizer.HasCreatedTemporaryObject() || state_->has_assigned_auto_vacuum);
   }
 
   bool IsReusable() const override {

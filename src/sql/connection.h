@@ -170,6 +170,8 @@ class Connection {
   // Whether it holds session state outside PortableState: an open transaction or temporary
   // objects.
   virtual bool IsBoundToSession() const = 0;
+  // Whether it holds such state that outlasts a transaction and its failed COMMIT.
+  virtual bool HasTemporaryState() const = 0;
   // For an unbound connection: whether another session would observe nothing of the earlier ones.
   virtual bool IsReusable() const = 0;
 

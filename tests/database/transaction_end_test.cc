@@ -133,6 +133,23 @@ TEST(TransactionEnd, ConflictHasTheMessageOfALockedDatabase) {
   });
 }
 
+TEST(TemporaryState, IsKeptAlthoughNoSqlTextShowsIt) {
+  const std::string query = "SELECT count(*) FROM sqlite_temp_schema";
+  const TestClusterOptions options{.regions = {"us", "eu"}};
+  for (const char* node_id : {"us-0", "eu-0"}) {
+    const auto test = [&](TestCluster& cluster) {
+      Client client(cluster, node_id, "db");
+      const int64_t table_count = QueryInteger(client, {"ANALYZE temp", query});
+      ASSERT_GT(table_count, 0);
+      SleepFor(2 * options.database.idle_transaction_timeout);
+      EXPECT_EQ(QueryInteger(client, {query}), table_count);
+      SleepFor(2 * options.database.idle_session_timeout);
+      EXPECT_TRUE(client.ExecuteSql({query}).HasError(ErrorCode::kStreamExpired));
+    };
+    RunWithItems(test, options);
+  }
+}
+
 TEST(TransactionUpgrade, RepeatsADeferredBeginUnderQueryOnly) {
   const std::string large_sql = fmt::format("SELECT '{}'", std::string(kMiB, 'x'));
   for (const bool is_first : {false, true}) {

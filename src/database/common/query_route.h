@@ -121,9 +121,12 @@ struct QueryAnswer {
   bool is_hot = false;
   // Set by a primary when it opens or upgrades a transaction.
   std::optional<ReplicaTransactions> replica_transactions;
+  // Set by a primary that binds the session: Connection::HasTemporaryState().
+  std::optional<bool> has_temporary_state;
 
   WAKEDB_FIELDS(response, session, is_hot)
   WAKEDB_FIELDS_V4(replica_transactions)
+  WAKEDB_FIELDS_V5(has_temporary_state)
 };
 
 // The query was not executed. The node that holds the session sends it to `node`.

@@ -2,7 +2,6 @@
 
 #include "base/error_effect.h"
 #include "database/primary/primary_execution.h"
-#include "sql/program_effects.h"
 
 namespace wakedb {
 namespace {
@@ -89,10 +88,10 @@ Result<QueryAnswer> PrimaryExecutor::ExecuteOnBinding(SessionBinding binding,
                                    : ExecuteOnPrimary(node_, index_rebuilder_, binding, query);
   // The session repeats a stateless read that has left a transaction open.
   if (answer && binding.HasState() && !query.envelope.is_stateless_read) {
-    binding.may_have_temporary_state |=
-        AnalyzeEffects(query.request.program).may_create_temporary_state;
+    const bool has_temporary_state = binding.connection && binding.connection->HasTemporaryState();
+    answer->has_temporary_state = has_temporary_state;
     // The connection of a failed COMMIT only awaits a ROLLBACK, which may never come.
-    const bool is_long_lived = binding.may_have_temporary_state && !binding.IsInTransaction();
+    const bool is_long_lived = has_temporary_state && !binding.IsInTransaction();
     binding.expiry_time = GetTime() + (is_long_lived ? node_.options.idle_session_timeout
                                                      : node_.options.idle_transaction_timeout);
     answer->session.binding = {node_.GetLocalNode(), bindings_.StoreBinding(std::move(binding))};

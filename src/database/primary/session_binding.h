@@ -26,8 +26,6 @@ struct SessionBinding {
   // While it is not null, `connection` is.
   std::unique_ptr<ConcurrentTransaction> concurrent;
   TimePoint expiry_time;
-  // As in its StreamState. Otherwise a stream outside a transaction can continue without it.
-  bool may_have_temporary_state = false;
   ResourceCharge session_charge{Resource::kSessions};
 
   const std::string& GetDatabaseName() const { return primary->GetName(); }

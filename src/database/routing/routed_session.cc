@@ -8,6 +8,12 @@
 namespace wakedb {
 namespace {
 
+bool HasTemporaryState(const QueryAnswer& answer, const Program& program) {
+  // Below format level 5, another node does not report it.
+  return answer.has_temporary_state ? *answer.has_temporary_state
+                                    : AnalyzeEffects(program).may_create_temporary_state;
+}
+
 // Runs the programs that its StreamState admits, and reports their outcomes to it.
 class RoutedSession final : public Session {
  public:
@@ -132,7 +138,7 @@ class RoutedSession final : public Session {
                                                          : StreamEvent::kAutocommitResult);
     if (!envelope_.session.binding) {
       state_.ApplyEvent(StreamEvent::kConnectionRelease);
-    } else if (state_.IsResumable() && AnalyzeEffects(request.program).may_create_temporary_state) {
+    } else if (state_.IsResumable() && HasTemporaryState(*answer, request.program)) {
       state_.ApplyEvent(StreamEvent::kLocalStateCreation);
     }
     RecordToken(answer->response.token);
