@@ -28,7 +28,16 @@ Two triggers of one statement can still shift each other: their rowids if they i
 - **A history of all committed rowids** would make safety independent of reservations. It was not built: a replica's blocks leave a gap per second and table, and each rollback another, so a slow transaction would outlive any bounded history.
 - **Blocks are renewed** every 5 s while a transaction uses them, and the primary holds them after a transfer. Transferring a transaction before its block expires needs no message, but fails for one long statement or pause.
 
-Not covered: reservations are keyed by root page, which `VACUUM` can reassign. That is a conflict, unless one statement inserts into two tables whose root pages were exchanged.
+## Root pages
+
+Reservations are keyed by root page. The first design assumed that a `VACUUM` could then only cause a conflict, unless it exchanged the pages of one statement's tables. That was wrong: a replica's block outlives
+its transactions, and one shifted page suffices (txn-601, txn-602). A restore in place replaces a table's history in the same way (txn-605).
+
+Such a commit now has the effect of a new primary: reservations for earlier states prove nothing. Keying by name instead would miss a restore and a table that is renamed into place.
+Keying by both would miss a restore, and a table that is renamed and renamed back.
+
+The cost is a conflict for a transaction whose `AUTOINCREMENT` id is below the sequence at its `COMMIT`, if it was open during such a commit. That holds even if its own table kept its page.
+At first a replica kept using its invalid blocks: with a `VACUUM` every second, 129 of its 269 commits conflicted. It now drops a table's blocks when the schema cookie changes, which costs a round trip per table after any schema change. Then 22 of 293 conflicted.
 
 ## Cost
 

@@ -116,6 +116,10 @@ Result<RestoreReport> RestoreService::CommitRestore(Primary& primary, const Fork
   const Result<Lsn> target_lsn = FillWriteSet(primary, target, transaction, context, stop_token);
   WriteSet& write_set = transaction->GetWriteSet();
   const Lsn previous_lsn = write_set.GetBase()->GetCommit().lsn;
+  if (target_lsn) {
+    transaction->GetRowids().RecordRootPageChange();
+    transaction->GetRowids().PrepareCommit();
+  }
   Status appended =
       target_lsn ? primary.CommitWrite(write_set, context) : std::unexpected(target_lsn.error());
   transaction.reset();

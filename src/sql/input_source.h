@@ -18,6 +18,8 @@ struct RowidRequest {
   bool is_autoincrement = false;
   // The table has a row with the previous answer, so this one must be at least `default_rowid`.
   bool is_retry = false;
+  // Its low 31 bits. It changes whenever `root_page` can identify another table.
+  uint32_t schema_cookie = 0;
 };
 
 // Supplies what a program's results depend on besides its snapshot and its session's state. The
@@ -40,6 +42,8 @@ class InputSource {
   virtual int64_t ChooseRowid(const RowidRequest& request) = 0;
   // For each other new row of a table with AUTOINCREMENT.
   virtual void RecordExplicitRowid(uint32_t root_page, int64_t rowid) = 0;
+  // The open transaction may give a table another root page, as VACUUM does.
+  virtual void RecordRootPageChange() {}
 
  protected:
   ~InputSource() = default;

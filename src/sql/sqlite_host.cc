@@ -38,9 +38,13 @@ uint64_t SqliteHost::DispatchRequest(const HostRequest& request) {
     case kHostChooseRowid:
       if (inputs == nullptr) return request.fourth;
       return inputs->ChooseRowid({request.first, static_cast<int64_t>(request.fourth),
-                                  request.second != 0, request.third != 0});
+                                  (request.second & 1) != 0, request.third != 0,
+                                  request.second >> 1});
     case kHostRecordExplicitRowid:
       if (inputs) inputs->RecordExplicitRowid(request.first, static_cast<int64_t>(request.fourth));
+      return 0;
+    case kHostRecordRootPageChange:
+      if (inputs) inputs->RecordRootPageChange();
       return 0;
     case kHostAuthorize:
       return AuthorizeAction(request);

@@ -151,6 +151,96 @@ TEST(RowidReservation, DeletedExplicitRowidIsNotUsedAgain) {
   }
 }
 
+TEST(RowidReservation, RowidThatAnUpdateHasAssignedIsNotUsedAgain) {
+  RunWithOutbox([](TestCluster& cluster) {
+    Client client(cluster, "us-0", "db");
+    EXPECT_EQ(QueryInteger(client, {"BEGIN CONCURRENT", kInsertMessage}), 1);
+    ASSERT_OK(cluster.ExecuteSql(
+        "us-0", {kInsertMessage, "UPDATE outbox SET id = 1", "DELETE FROM outbox"}));
+    EXPECT_EQ(GetErrorCode(client, "COMMIT"), "SQLITE_BUSY_SNAPSHOT");
+  });
+}
+
+TEST(RowidReservation, OutlastsTheReplacementOfLowerAndHigherRows) {
+  const std::string replace = "REPLACE INTO outbox(id) SELECT id FROM outbox WHERE id % 2 = 0";
+  for (const int commit_count : {1, 300}) {
+    RunWithOutbox([&](TestCluster& cluster) {
+      ASSERT_OK(cluster.ExecuteSql("us-0", {MakeBulkInsert(commit_count == 1 ? 200 : 2)}));
+      Client client(cluster, "us-0", "db");
+      ASSERT_OK(client.ExecuteSql({"BEGIN CONCURRENT", kInsertMessage}));
+      ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertMessage}));
+      ASSERT_OK(cluster.ExecuteSql("us-0", std::vector<std::string>(commit_count, replace)));
+      EXPECT_OK(client.ExecuteSql({"COMMIT"}));
+    });
+  }
+}
+
+TEST(RowidReservation, DoesNotSurviveARestore) {
+  RunWithOutbox([](TestCluster& cluster) {
+    const auto restore_commit = [&](const QueryResult& result) {
+      ASSERT_OK(cluster.CallAdministration("us-0", &Administration::RestoreDatabase,
+                                           ForkSource{"db", result.response.token}));
+    };
+    ASSERT_OK_AND_ASSIGN(const QueryResult unused, cluster.ExecuteSql("us-0", {kIncrement}));
+    ASSERT_OK_AND_ASSIGN(const QueryResult used,
+                         cluster.ExecuteSql("us-0", {kInsertMessage, "DELETE FROM outbox"}));
+    restore_commit(unused);
+    Client client(cluster, "us-0", "db");
+    EXPECT_EQ(QueryInteger(client, {"BEGIN CONCURRENT", kInsertMessage}), 1);
+    restore_commit(used);
+    EXPECT_EQ(GetErrorCode(client, "COMMIT"), "SQLITE_BUSY_SNAPSHOT");
+  });
+}
+
+TEST(RowidReservation, DoesNotMoveToAnotherTableWithItsRootPage) {
+  const std::string columns = "(id INTEGER PRIMARY KEY AUTOINCREMENT, body)";
+  // Each gives `outbox` the root page of `audit`.
+  const std::vector<std::string> changes[] = {
+      {"DROP TRIGGER write_audit", "DROP TABLE audit"},
+      {"DROP TABLE unused", "VACUUM"},
+  };
+  for (const std::vector<std::string>& change : changes) {
+    RunWithCluster({.nodes_per_region = 1}, [&](TestCluster& cluster) {
+      ASSERT_OK(cluster.CallAdministration("us-0", &Administration::CreateDatabase, "db",
+                                           DatabaseSettings{}));
+      ASSERT_OK(cluster.ExecuteSql(
+          "us-0", {change.back() == "VACUUM" ? "SELECT 1" : "PRAGMA auto_vacuum = FULL",
+                   "CREATE TABLE orders" + columns, "CREATE TABLE unused(body)",
+                   "CREATE TABLE audit" + columns, "CREATE TABLE outbox" + columns,
+                   ("CREATE TRIGGER write_audit AFTER INSERT ON orders BEGIN "
+                    "INSERT INTO audit(body) VALUES (0); END"),
+                   ("CREATE TRIGGER write_outbox AFTER INSERT ON orders BEGIN "
+                    "INSERT INTO outbox(body) VALUES (0); END"),
+                   MakeBulkInsert(100), "DELETE FROM outbox"}));
+      Client client(cluster, "us-0", "db");
+      ASSERT_OK(client.ExecuteSql({"BEGIN CONCURRENT", "INSERT INTO orders(body) VALUES (0)"}));
+      ASSERT_OK(cluster.ExecuteSql("us-0", change));
+      EXPECT_GT(QueryInteger(client, {"COMMIT", "SELECT id FROM outbox"}), 100);
+    });
+  }
+}
+
+TEST(RowidReservation, ReplicaUsesNoBlockOfARootPagesFormerTable) {
+  const auto test = [](TestCluster& cluster) {
+    ASSERT_OK(cluster.ExecuteSql(
+        "us-0", {"CREATE TABLE unused(body)", "CREATE TABLE orders(id INTEGER PRIMARY KEY)",
+                 "CREATE TABLE events(id INTEGER PRIMARY KEY AUTOINCREMENT)", "DROP TABLE unused",
+                 "INSERT INTO events VALUES (1000)", "DELETE FROM events"}));
+    const auto insert_rows = [&](const std::string& table) {
+      for (int index = 0; index < 10; ++index) {
+        Client client(cluster, "eu-0", "db");
+        ASSERT_OK(client.ExecuteSql({"BEGIN", "INSERT INTO " + table + " VALUES (NULL)"}));
+        EXPECT_OK(client.ExecuteSql({"COMMIT"}));
+      }
+    };
+    insert_rows("orders");
+    ASSERT_OK(cluster.ExecuteSql("us-0", {"VACUUM"}));
+    insert_rows("events");
+    EXPECT_GT(QueryInteger(cluster, "SELECT min(id) FROM events"), 1000);
+  };
+  RunWithOutbox(test, /*has_replica=*/true);
+}
+
 TEST(RowidReservation, ReplicaSkipsTheTransactionsOwnDeletedRowid) {
   const auto test = [](TestCluster& cluster) {
     Client client(cluster, "eu-0", "db");

@@ -92,6 +92,11 @@ void PrimaryTransactionHost::RecordExplicitRowid(uint32_t root_page, int64_t row
     transaction->GetRowids().RecordExplicitRowid(root_page, rowid);
 }
 
+void PrimaryTransactionHost::RecordRootPageChange() {
+  if (const auto transaction = binding_.write_transaction.lock())
+    transaction->GetRowids().RecordRootPageChange();
+}
+
 bool PrimaryTransactionHost::RetainWriteLock() {
   const bool is_retained = !optimistic_ || optimistic_->RetainWriteLock();
   if (is_retained)

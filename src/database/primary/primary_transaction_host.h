@@ -48,6 +48,7 @@ class PrimaryTransactionHost final : public TransactionHost, public RowidSource 
   RowidChoice AllocateRowid(const RowidRequest& request) override;
   int64_t RepeatRowid(const RowidRequest& request, const RowidChoice& recorded) override;
   void RecordExplicitRowid(uint32_t root_page, int64_t rowid) override;
+  void RecordRootPageChange() override;
 
  private:
   const NodeContext& node_;

@@ -130,8 +130,9 @@ std::optional<RowidChoice> RowidPool::WaitForRowid(std::unique_lock<std::mutex>&
                                                    const Allocation& request) {
   if (tables_.size() == kMaxTableCount && !tables_.contains(request.root_page)) return std::nullopt;
   Table& table = tables_[request.root_page];
-  // The block precedes rows that the owner did not know of.
-  if (request.is_retry) table.blocks.clear();
+  // The block precedes rows that the owner did not know of, or may be that of another table.
+  if (request.is_retry || request.schema_cookie != table.schema_cookie) table.blocks.clear();
+  table.schema_cookie = request.schema_cookie;
   table.default_rowid = request.default_rowid;
   table.lsn = request.lsn;
   table.use_time = GetTime();

@@ -72,6 +72,7 @@ class RowidPool : public std::enable_shared_from_this<RowidPool> {
     // Of the latest allocation.
     int64_t default_rowid = 0;
     Lsn lsn = 0;
+    uint32_t schema_cookie = 0;
     TimePoint use_time;
     // The allocations that have started since the latest request.
     uint32_t demand_count = 0;

@@ -24,6 +24,7 @@ class LiveInputs final : public InputSource {
   void RecordExplicitRowid(uint32_t root_page, int64_t rowid) override {
     rowids_.RecordExplicitRowid(root_page, rowid);
   }
+  void RecordRootPageChange() override { rowids_.RecordRootPageChange(); }
 
  private:
   bool ShouldRecord() const { return max_bytes_ > 0 && recording_.GetSizeBytes() <= max_bytes_; }

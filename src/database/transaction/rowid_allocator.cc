@@ -73,7 +73,12 @@ RowidAllocator::Table* RowidAllocator::JoinTable(Transaction& transaction,
                                                  const RowidRequest& request) {
   if (request.default_rowid < 1 || request.default_rowid > kMaxTrackedRowid) return nullptr;
   Table* const table = FindOrAddTable(request.root_page);
-  if (table == nullptr || transaction.FindUse(request.root_page) != nullptr) return table;
+  if (table == nullptr) return nullptr;
+  if (Transaction::TableUse* const use = transaction.FindUse(request.root_page)) {
+    // RecordExplicitRowid() joins without SQLite's choice.
+    if (use->first_rowid == kMaxTrackedRowid) use->first_rowid = request.default_rowid;
+    return table;
+  }
   transaction.tables_.push_back({request.root_page, request.default_rowid});
   ++table->transaction_count;
   if (transaction.reservation_id_ != 0) ++table->reservation_count;
@@ -82,7 +87,7 @@ RowidAllocator::Table* RowidAllocator::JoinTable(Transaction& transaction,
 
 ReservedBlock RowidAllocator::ReserveBlock(uint32_t root_page, int64_t min_rowid, uint32_t count,
                                            Lsn lsn) {
-  // The rowids of earlier epochs are unknown, and AUTOINCREMENT must not reuse them.
+  // The rowids since an earlier state are unknown, and AUTOINCREMENT must not reuse them.
   if (lsn < initial_lsn_) return {};
   StartTrackingAllTables();
   auto transaction = std::make_shared<Transaction>(*this, lsn, /*reserves=*/true);
@@ -198,7 +203,8 @@ int64_t RowidAllocator::Transaction::AdoptRowid(const RowidRequest& request,
   if (table == nullptr) return needs_reservation ? request.default_rowid : rowid;
   const RowidReservations::Reservation* const reserved = table->reservations.FindReservation(rowid);
   if ((reserved != nullptr && reserved->id != recorded.reservation_id) ||
-      (needs_reservation && !table->reservations.IsUnused(rowid, recorded.reservation_id))) {
+      (needs_reservation && (!table->reservations.IsUnused(rowid, recorded.reservation_id) ||
+                             reserved->base_lsn < allocator_.initial_lsn_))) {
     lock.unlock();
     return AllocateRowid(request).rowid;
   }
@@ -210,19 +216,27 @@ int64_t RowidAllocator::Transaction::AdoptRowid(const RowidRequest& request,
 }
 
 void RowidAllocator::Transaction::RecordExplicitRowid(uint32_t root_page, int64_t rowid) {
-  if (rowid < 1) return;  // It is never reserved.
+  // Such a rowid is never reserved, and such a transaction commits only through its repetition.
+  if (rowid < 1 || rowid > kMaxTrackedRowid || reservation_id_ != 0) return;
   const auto entries = std::views::reverse(explicit_rowids_);
   const auto latest =
       std::ranges::find(entries, root_page, &std::pair<uint32_t, RowidRange>::first);
+  const std::lock_guard lock(allocator_.mutex_);
+  Table* const table = allocator_.JoinTable(*this, {root_page, kMaxTrackedRowid});
+  // No reservation can get a rowid of a run, which lasts while this transaction uses the table.
+  // Recording it could only extend a merged range over the reservations of earlier transactions.
+  if (table == nullptr || (table->FindRun(rowid) && !table->reservations.FindReservation(rowid)))
+    return;
   if (latest != entries.end() &&
       (latest->second.last == rowid - 1 || explicit_rowids_.size() >= kMaxExplicitRangeCount)) {
     latest->second.Include({rowid, rowid});
-  } else if (const std::lock_guard lock(allocator_.mutex_); allocator_.FindOrAddTable(root_page)) {
+  } else {
     explicit_rowids_.push_back({root_page, {rowid, rowid}});
   }
 }
 
 void RowidAllocator::Transaction::PrepareCommit() {
+  if (has_changed_root_pages_) allocator_.initial_lsn_ = base_lsn_ + 1;
   if (explicit_rowids_.empty()) return;
   const std::lock_guard lock(allocator_.mutex_);
   for (const auto& [root_page, range] : explicit_rowids_) {

@@ -30,6 +30,7 @@ class RowidAllocator {
 
     RowidChoice AllocateRowid(const RowidRequest& request) override;
     void RecordExplicitRowid(uint32_t root_page, int64_t rowid) override;
+    void RecordRootPageChange() override { has_changed_root_pages_ = true; }
     void RetainReservation(uint64_t reservation_id) override;
     // Returns `recorded` if the commit of a concurrent transaction may still use it, and otherwise
     // allocates another rowid.
@@ -43,7 +44,7 @@ class RowidAllocator {
 
     struct TableUse {
       uint32_t root_page;
-      // SQLite's own choice for its first row, and the rowid of its latest one.
+      // SQLite's own choice for its first allocated row, and the rowid of its latest one.
       int64_t first_rowid;
       int64_t last_rowid = 0;
       // Contains its reservations.
@@ -63,6 +64,7 @@ class RowidAllocator {
     std::vector<std::pair<uint32_t, RowidRange>> explicit_rowids_;
     // By reservation id.
     std::map<uint64_t, std::shared_ptr<Transaction>> retained_blocks_;
+    bool has_changed_root_pages_ = false;
     bool has_committed_ = false;
   };
 
@@ -129,7 +131,9 @@ class RowidAllocator {
     return table.transaction_count == 1 && table.last_commit_lsn <= transaction.base_lsn_;
   }
 
-  const Lsn initial_lsn_;
+  // The first state from which on each root page has identified one table, whose new rowids the
+  // allocator has seen. A reservation for an earlier state does not prove a rowid unused.
+  std::atomic<Lsn> initial_lsn_;
   std::atomic<bool> tracks_all_tables_ = false;
   std::mutex mutex_;
   // By root page.

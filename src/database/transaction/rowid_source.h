@@ -43,6 +43,8 @@ class RowidSource {
     return recorded.rowid;
   }
   virtual void RecordExplicitRowid(uint32_t /*root_page*/, int64_t /*rowid*/) {}
+  // From its commit on, a root page may identify another table, or one with another history.
+  virtual void RecordRootPageChange() {}
   // Keeps a reservation that another source has made for the transaction, until that ends.
   virtual void RetainReservation(uint64_t /*reservation_id*/) {}
   // Whether it has returned a rowid that only the primary could have reserved.

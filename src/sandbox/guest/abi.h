@@ -64,11 +64,12 @@ enum HostCall : uint32_t {
   // (interior page of an index, index of its missing child, root page of the table); only in
   // speculation
   kHostPredictRows,
-  // (root page, whether the table has AUTOINCREMENT, whether the previous result is in use,
-  // SQLite's own choice) -> rowid
+  // (root page, 2 * schema cookie + whether the table has AUTOINCREMENT, whether the previous
+  // result is in use, SQLite's own choice) -> rowid
   kHostChooseRowid,
   // (root page, 0, 0, rowid); for a new row of a table with AUTOINCREMENT, unless the host chose it
   kHostRecordExplicitRowid,
+  kHostRecordRootPageChange,  // (); the transaction may give a table another root page
   kHostCallCount,
 };
 

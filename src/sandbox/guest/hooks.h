@@ -131,6 +131,10 @@ void CodeUniquenessRecheck(struct Parse* parser, struct Table* table, int first_
 int ChooseRowid(struct VdbeCursor* cursor, struct sqlite3_value* sequence, long long* rowid);
 // Precedes the insertion of a row into a table with AUTOINCREMENT.
 void ReportInsertedRowid(const struct VdbeCursor* cursor, long long rowid);
+// In P5 of OP_Insert: an UPDATE that assigns the rowid counts as such an insertion.
+enum { kUpdateAssignsRowid = 0x100 };
+// Precedes a commit in which tables of the main database can have other root pages.
+void ReportRootPageChange(void);
 
 // Replaces sqlite3_randomness() for the values that SQL can observe.
 void GenerateSqlRandom(int size_bytes, void* output);

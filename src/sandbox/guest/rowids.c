@@ -21,12 +21,18 @@ void ReportInsertedRowid(const VdbeCursor* cursor, long long rowid) {
   ForgetChosenRowid();
 }
 
+void ReportRootPageChange(void) {
+  if (!IsSpeculating()) CallHost(kHostRecordRootPageChange, 0, 0, 0, 0);
+}
+
 int ChooseRowid(VdbeCursor* cursor, Mem* sequence, long long* rowid) {
   BtCursor* const tree = cursor->uc.pCursor;
   if (!IsHostedTable(tree)) return SQLITE_OK;
   const int64_t default_rowid = *rowid;
+  const uint32_t schema_cookie = database->aDb[0].pSchema->schema_cookie;
+  const uint32_t table_info = schema_cookie << 1 | (sequence != NULL);
   for (bool is_retry = false;; is_retry = true) {
-    *rowid = CallHost(kHostChooseRowid, tree->pgnoRoot, sequence != NULL, is_retry, default_rowid);
+    *rowid = CallHost(kHostChooseRowid, tree->pgnoRoot, table_info, is_retry, default_rowid);
     if (*rowid >= default_rowid) break;
     int order;
     const int code = sqlite3BtreeTableMoveto(tree, *rowid, 0, &order);
