@@ -47,6 +47,18 @@ It covers the commits' client too, because it reopens a pool in a few round trip
 We had expected the limit to suffice. But the backlog of the pause counted as the peak demand, so when the limit ended, all clients opened a hundred spares at once, and that was the next pause.
 We did not measure the rate together with the last change.
 
+The scripts of `limits-501` to `limits-503` ran side by side on an idle machine of 32 cores (AMD EPYC), alternately on 77d28cda and ebb3974a, three times each.
+
+| Script | 77d28cda | ebb3974a |
+|---|---|---|
+| Commits after a pause of 1 s: p50 / p99 ms, 5 to 10 s later | 5,189 to 5,716 / 8,666 to 9,646, with failures; still so at 40 s | 43 to 44 / 85 to 90, as before the pause |
+| Reads beside large commits: p99 ms; failures of 601 | 9,767 to 9,838; 98 to 104 | 5 to 6; 0 |
+| Small commits beside them: p50 / p99 ms | 4,815 to 12,126 / 17,212 to 18,720 | 102 to 183 / 788 to 1,732 |
+| 10 nodes, TLS, a pause of 3 s: read p99 ms in seconds 10 to 15; 35 to 40 | Collapsed before the pause, with 1,597 to 3,037 connects/s | 14,019 to 15,662; 107 to 110. No failure in the windows that were printed. |
+| 20 nodes, a pause of 10 s | The same, with 3,065 to 3,439 | 22,470 to 23,859; 106 to 112. Failures until second 10. |
+
+**The handshake storm ends, but X6 is missed:** the backlog of the pause takes 10 to 15 s or more to drain, and the store spends that time on 450 to 700 handshakes a second.
+
 ## Load shedding
 
 `LoadShedder` owns the rate of a node's optional attempts on one bucket. It needs no agreement between nodes, because all of them see the same queue.

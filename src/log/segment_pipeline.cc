@@ -14,9 +14,14 @@ constexpr int kRepetitionHalfIntervals = 9;
 constexpr Duration kCongestionDelay = 200ms;
 // Long enough for that queue to drain.
 constexpr Duration kCongestionDuration = 2s;
-// The bulk bytes in flight take the store about this long, which is half of the default lease.
+// The bulk bytes in flight take the store two round trips, so that they can double in each, and
+// this long, which is half of the default lease.
 constexpr Duration kBulkRateInterval = 500ms;
+// Many nodes can share the link, so during congestion the window falls to one segment.
 constexpr size_t kMinBulkWindowBytes = 4 * kMiB;
+constexpr size_t kMinCongestedBulkWindowBytes = 512 * kKiB;
+// Eight pages. Smaller records wait for no other upload.
+constexpr size_t kMinBulkRecordBytes = 32 * kKiB;
 
 size_t GetRecordSize(const LogRecord& record) { return sizeof(record) + record.payload.size(); }
 
@@ -46,7 +51,7 @@ Status SegmentPipeline::QueueRecord(const std::shared_ptr<AppenderState>& append
   appender->unconfirmed_bytes += size;
   const auto tenant = reinterpret_cast<uintptr_t>(appender.get());
   // An appender's records keep their order, because `queue_` is served first.
-  if (appender->unconfirmed_bytes > options_.target_segment_bytes ||
+  if (size >= kMinBulkRecordBytes || appender->unconfirmed_bytes > options_.target_segment_bytes ||
       bulk_queue_.GetTenantLength(tenant) > 0) {
     queued_bulk_bytes_ += size;
     bulk_queue_.PushValue(tenant, {appender, std::move(record)});
@@ -59,7 +64,9 @@ Status SegmentPipeline::QueueRecord(const std::shared_ptr<AppenderState>& append
 
 bool SegmentPipeline::CanSendBulkRecord() const {
   return bulk_queue_.GetLength() > 0 &&
-         attempted_bulk_bytes_ < std::max(kMinBulkWindowBytes, confirmed_bulk_bytes_);
+         attempted_bulk_bytes_ <
+             std::max(is_congested_ ? kMinCongestedBulkWindowBytes : kMinBulkWindowBytes,
+                      confirmed_bulk_bytes_);
 }
 
 std::optional<SegmentPipeline::QueuedRecord> SegmentPipeline::TakeQueuedRecord(SlotState& state) {
@@ -125,6 +132,8 @@ SegmentBatch SegmentPipeline::StartSlot(TimePoint now) {
     std::ranges::transform(part->runs, std::back_inserter(last_directory_), GetRecordRange);
   }
   LimitRepetition(now);
+  // Last, so that the window that CanStartSlot() saw also applied to this slot.
+  is_congested_ = now < congestion_end_time_;
   return batch;
 }
 
@@ -140,8 +149,8 @@ void SegmentPipeline::LimitRepetition(TimePoint now) {
 }
 
 void SegmentPipeline::ExpireBulkConfirmations(TimePoint now) {
-  for (;
-       !bulk_confirmations_.empty() && bulk_confirmations_.front().first < now - kBulkRateInterval;
+  for (; !bulk_confirmations_.empty() &&
+         bulk_confirmations_.front().first < now - kBulkRateInterval - 2 * round_trip_time_;
        bulk_confirmations_.pop_front())
     confirmed_bulk_bytes_ -= bulk_confirmations_.front().second;
 }

@@ -58,8 +58,9 @@ struct Confirmation {
 // and decides which are confirmed (A3) and which slots can be trimmed (G1). What it uploads for a
 // record does not grow with the store's latency (journal/log-congestion.md). Not thread-safe.
 //
-// A record is *bulk* if it takes its appender above one segment of unconfirmed bytes. Bulk records
-// yield to the others, and only as many are in flight as the store has recently confirmed.
+// A record is *bulk* if it is large, or takes its appender above one segment of unconfirmed bytes.
+// Bulk records yield to the others, and only as many are in flight as the store has recently
+// confirmed.
 class SegmentPipeline {
  public:
   SegmentPipeline(StreamId stream_id, const StreamOptions& options)
@@ -70,6 +71,8 @@ class SegmentPipeline {
   SegmentBatch StartSlot(TimePoint now);
   // Returns the appenders whose confirmed LSN rose.
   std::vector<Confirmation> ConfirmSlot(SlotNumber slot, TimePoint now);
+  // The latency of a request without a body.
+  void SetRoundTripTime(Duration duration) { round_trip_time_ = duration; }
   void ReleaseRecords(AppenderState& appender, Lsn lsn);
   // Erases the leading slots that are confirmed and released, and returns the first other slot.
   SlotNumber AdvanceTrimSlot();
@@ -95,6 +98,8 @@ class SegmentPipeline {
     return unconfirmed_bytes_ + (appender != nullptr ? appender->unconfirmed_bytes : 0) <
            options_.max_unconfirmed_bytes;
   }
+  // As of the start of the last slot.
+  bool IsCongested() const { return is_congested_; }
   // Requires an unconfirmed slot.
   TimePoint GetOldestAttemptTime() const {
     return slots_[confirmed_watermark_ - first_slot_].start_time;
@@ -145,6 +150,7 @@ class SegmentPipeline {
   // The recently confirmed bytes of bulk records, and their sum.
   std::deque<std::pair<TimePoint, size_t>> bulk_confirmations_;
   size_t confirmed_bulk_bytes_ = 0;
+  Duration round_trip_time_{};
   // Queued or in an unconfirmed slot.
   size_t unconfirmed_bytes_ = 0;
   // The attempted slots from `first_slot_` on.
@@ -159,6 +165,7 @@ class SegmentPipeline {
   size_t repeatable_bytes_ = 0;
   // The first slot above all confirmed ones.
   SlotNumber first_unanswered_slot_ = 0;
+  bool is_congested_ = false;
   // Until then the store counts as congested, and no slot repeats a record.
   TimePoint congestion_end_time_ = TimePoint::min();
 };

@@ -31,6 +31,9 @@ constexpr size_t kHedgeSlotCount = 2;
 // Once half of the window is in use, slots are apart by the oldest one's age divided by this. The
 // other half then lasts 40 times as long as the first, so one slow upload stops no other commit.
 constexpr int kPacingAgeDivisor = 8;
+// An attempt may take this many times as long as the slowest recent slot.
+constexpr int kTimeoutLatencyRatio = 3;
+constexpr Duration kMaxAttemptTimeout = 10s;
 constexpr Duration kFailedSlotRetryDelay = 200ms;
 constexpr uint64_t kDeleteBatchSize = 1024;
 // A running writer spreads a batch over this many round trips. A burst would occupy the connections
@@ -271,32 +274,36 @@ class PipelinedWriter final : public StreamWriter,
       const bool expects_repetition =
           (is_busy || is_hedged) && pipeline_.CanRepeatSlot() &&
           2 * batch.parts.back()->byte_count <= options_.max_repeated_bytes;
-      const Duration min_hedge_interval =
-          expects_repetition ? interval * options_.window / kHedgeWindowDivisor : Duration();
-      SpawnSlotWrite(std::move(batch), min_hedge_interval);
+      StoreContext context{
+          .priority = StorePriority::kCommit,
+          .min_attempt_timeout = std::max(attempt_end_time_ - start_time, Duration())};
+      if (pipeline_.IsCongested()) {
+        context.min_hedge_interval = context.min_attempt_timeout;
+      } else if (expects_repetition) {
+        context.min_hedge_interval = interval * options_.window / kHedgeWindowDivisor;
+      }
+      SpawnSlotWrite(std::move(batch), context);
       if (!is_hedged || !expects_repetition) continue;
       for (size_t count = 0; count < kHedgeSlotCount && pipeline_.CanRepeatSlot(); ++count)
-        SpawnSlotWrite(pipeline_.StartSlot(start_time), min_hedge_interval);
+        SpawnSlotWrite(pipeline_.StartSlot(start_time), context);
     }
   }
 
-  void SpawnSlotWrite(SegmentBatch batch, Duration min_hedge_interval) {
-    SpawnFiber([self = shared_from_this(), batch = std::move(batch), min_hedge_interval]() mutable {
+  void SpawnSlotWrite(SegmentBatch batch, const StoreContext& context) {
+    SpawnFiber([self = shared_from_this(), batch = std::move(batch), context]() mutable {
       const SlotNumber slot = batch.header.slot;
       const SharedBytes bytes = self->encoder_.EncodeBatch(std::move(batch));
-      self->WriteSlot(slot, bytes, min_hedge_interval);
+      self->WriteSlot(slot, bytes, context);
     });
   }
 
   // A2: sends identical bytes until the slot is decided or the stream stops.
-  void WriteSlot(SlotNumber slot, const SharedBytes& bytes, Duration min_hedge_interval) {
+  void WriteSlot(SlotNumber slot, const SharedBytes& bytes, StoreContext context) {
     const TimePoint first_attempt_time = GetTime();
     const WallTime wall_time = GetWallTime();
     while (!stopped_) {
-      const auto other_content = objects_.CreateSlot(slot, bytes,
-                                                     {.deadline = GetTime() + kStoreTimeout,
-                                                      .priority = StorePriority::kCommit,
-                                                      .min_hedge_interval = min_hedge_interval});
+      context.deadline = GetTime() + kStoreTimeout;
+      const auto other_content = objects_.CreateSlot(slot, bytes, context);
       if (other_content) {
         // Damaged bytes may be a seal's, and this slot can never be confirmed in either case.
         if (other_content->has_value()) return HandleSeal(slot);
@@ -320,6 +327,9 @@ class PipelinedWriter final : public StreamWriter,
       mean_slot_latency_ +=
           (std::min(latency, 4 * options_.batch_interval) - mean_slot_latency_) / kLatencySmoothing;
       last_confirmation_time_ = GetTime();
+      attempt_end_time_ = std::max(
+          attempt_end_time_,
+          last_confirmation_time_ + std::min(kTimeoutLatencyRatio * latency, kMaxAttemptTimeout));
       confirmations = pipeline_.ConfirmSlot(slot, last_confirmation_time_);
       if (pipeline_.CanStartSlot()) batch_ready_.NotifyAll();
       ExtendLeaseLocked(first_attempt_time, wall_time);
@@ -381,6 +391,7 @@ class PipelinedWriter final : public StreamWriter,
     if (!content) return;
     if (content->kind == SlotKind::kEmpty) {
       const std::lock_guard lock(mutex_);
+      pipeline_.SetRoundTripTime(GetTime() - start_time);
       ExtendLeaseLocked(start_time, wall_time);
     } else if (content->kind != SlotKind::kSegment) {
       HandleSeal(slot);
@@ -443,6 +454,8 @@ class PipelinedWriter final : public StreamWriter,
   SegmentPipeline pipeline_;
   Duration mean_slot_latency_ = 2 * options_.batch_interval;
   TimePoint last_confirmation_time_ = TimePoint::min();
+  // No new slot times out before it. On a congested link, its next attempt would be no faster.
+  TimePoint attempt_end_time_ = GetTime();
   ConditionVariable batch_ready_;
   // A slot was confirmed, or the lease was renewed.
   ConditionVariable progress_;

@@ -50,6 +50,8 @@ struct StoreContext {
   uint64_t tenant = 0;
   // Least time before each hedge. In a burst that is limited by CPU, early hedges only add to it.
   Duration min_hedge_interval{};
+  // For a caller that knows that its requests are slow. A timeout wastes what has been uploaded.
+  Duration min_attempt_timeout{};
   // Its last hedge is tried again if the limits refuse it. That adds load to a congested link, so
   // it is for requests whose stall would delay many databases.
   bool retries_refused_hedge = false;

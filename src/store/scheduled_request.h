@@ -434,10 +434,11 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
 
   const StoreRequestPlan<T> plan_;
   const StoreMetrics& metrics_ = GetStoreMetrics(plan_.operation, plan_.context.priority);
-  Duration attempt_timeout_ = plan_.size_bytes
-                                  ? plan_.monitor->GetBaseTimeout() +
-                                        ScaleDuration(1s, *plan_.size_bytes / kMinBytesPerSecond)
-                                  : kUnknownSizeTimeout;
+  Duration attempt_timeout_ =
+      std::max(plan_.context.min_attempt_timeout,
+               plan_.size_bytes ? plan_.monitor->GetBaseTimeout() +
+                                      ScaleDuration(1s, *plan_.size_bytes / kMinBytesPerSecond)
+                                : kUnknownSizeTimeout);
   TimePoint first_attempt_time_ = kNoDeadline;
   // Attempts and read-backs whose completion has not been consumed.
   size_t pending_count_ = 0;

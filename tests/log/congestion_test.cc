@@ -118,6 +118,8 @@ class Uplink {
   std::vector<double> latencies_ms_;
 };
 
+constexpr size_t kRecordBytes = 1200;
+
 struct RecoveryCase {
   size_t node_count;
   double commits_per_node_second;
@@ -126,18 +128,20 @@ struct RecoveryCase {
   bool is_fair;
   // Zero selects five times the load for 3 s.
   Duration pause;
+  size_t record_bytes = kRecordBytes;
 };
 
-constexpr size_t kRecordBytes = 1200;
-
 // Returns the uploaded bytes per second.
-double StartFleet(Uplink& uplink, size_t node_count, const double& rate_per_second) {
+double StartFleet(Uplink& uplink, size_t node_count, const double& rate_per_second,
+                  size_t record_bytes = kRecordBytes) {
   for (size_t node = 0; node < node_count; ++node)
-    uplink.StartLoad(uplink.AddWriter(), rate_per_second, kRecordBytes);
+    uplink.StartLoad(uplink.AddWriter(), rate_per_second, record_bytes);
   SleepFor(2s);
   const uint64_t start_bytes = uplink.GetBackend().GetStatistics().put_bytes;
-  SleepFor(2s);
-  return (uplink.GetBackend().GetStatistics().put_bytes - start_bytes) / 2.0;
+  // For at least 400 commits.
+  const double seconds = std::max(2.0, 400 / (node_count * rate_per_second));
+  SleepFor(Duration(static_cast<int64_t>(seconds * 1e9)));
+  return (uplink.GetBackend().GetStatistics().put_bytes - start_bytes) / seconds;
 }
 
 class LogRecoveryTest : public testing::TestWithParam<RecoveryCase> {};
@@ -149,12 +153,12 @@ TEST_P(LogRecoveryTest, LatencyReturnsAtAnUnchangedLoad) {
   double bytes_per_second = 0;
   std::optional<Uplink> uplink;
   RunSimulation(1, [&](Simulation&) {
-    bytes_per_second =
-        StartFleet(uplink.emplace(1e12, false), parameters.node_count, rate_per_second);
+    bytes_per_second = StartFleet(uplink.emplace(1e12, false), parameters.node_count,
+                                  rate_per_second, parameters.record_bytes);
   });
   RunSimulation(1, [&](Simulation&) {
     uplink.emplace(bytes_per_second / parameters.utilization, parameters.is_fair);
-    StartFleet(*uplink, parameters.node_count, rate_per_second);
+    StartFleet(*uplink, parameters.node_count, rate_per_second, parameters.record_bytes);
     const LatencySummary before = uplink->MeasureLatency(5s);
     if (parameters.pause > 0s) {
       uplink->PauseStore(parameters.pause);
@@ -169,7 +173,9 @@ TEST_P(LogRecoveryTest, LatencyReturnsAtAnUnchangedLoad) {
                parameters.node_count, rate_per_second, parameters.utilization,
                parameters.is_fair ? "fair" : "FIFO", ToSeconds(parameters.pause), before.p50_ms,
                before.p99_ms, after.p50_ms, after.p99_ms);
-    EXPECT_GE(after.count, 0.9 * before.count);
+    EXPECT_LT(before.p99_ms, 1000);
+    EXPECT_GE(after.count,
+              before.count - std::max(0.1 * before.count, 3 * std::sqrt(before.count)));
     EXPECT_LE(after.p99_ms, 2 * before.p99_ms);
   });
 }
@@ -179,7 +185,10 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(RecoveryCase{6, 70, 0.2, true, 1s}, RecoveryCase{6, 70, 0.5, false, 1s},
                     RecoveryCase{6, 70, 0.5, true, 10s}, RecoveryCase{6, 70, 0.5, false, 0s},
                     RecoveryCase{6, 70, 0.75, true, 1s}, RecoveryCase{40, 10, 0.5, true, 3s},
-                    RecoveryCase{2, 800, 0.5, false, 3s}, RecoveryCase{2, 800, 0.5, true, 0s}));
+                    RecoveryCase{2, 800, 0.5, false, 3s}, RecoveryCase{2, 800, 0.5, true, 0s},
+                    RecoveryCase{8, 4, 0.3, true, 0s, 50'000},
+                    RecoveryCase{8, 4, 0.3, true, 5s, 50'000},
+                    RecoveryCase{4, 3, 0.3, true, 0s, 300'000}));
 
 TEST(LogCongestionTest, UploadedBytesDoNotGrowWithTheLatency) {
   std::vector<double> bytes_per_second;
@@ -250,6 +259,20 @@ TEST(LogCongestionTest, BulkCommitsUseAFastLink) {
     SleepFor(2s);
     fmt::print("{} MB/s\n", lsn);
     EXPECT_GE(lsn, 120);
+  });
+}
+
+TEST(LogCongestionTest, BulkCommitsKeepTheirRateOnASlowStore) {
+  std::optional<Uplink> uplink;
+  RunSimulation(1, [&](Simulation&) {
+    StreamWriter& writer = uplink.emplace(1e12, false).AddWriter();
+    const double rate_per_second = 25;
+    uplink->StartLoad(writer, rate_per_second, 700'000);
+    SleepFor(1s);
+    uplink->GetBackend().SetInterceptor(
+        [](const auto&, auto& behavior) { behavior.first_byte_delay += 1s; });
+    SleepFor(7s);
+    EXPECT_LT(uplink->MeasureLatency(2s).p50_ms, 1500);
   });
 }
 
