@@ -69,6 +69,8 @@ class OutboundCalls {
       chunk_deadline = deadline;
       if (chunk_sink != nullptr) sink_status = (*chunk_sink)(*chunk);
     }
+    if (options.is_unanswered != nullptr)
+      *options.is_unanswered = !call.has_response || !chunk_deadline;
     // A result that has arrived during extend_deadline() would lack its chunks.
     if (!call.result || !chunk_deadline) {
       if (!call.result) connection_.SendControlFrame({FrameType::kCancel, number});
@@ -90,6 +92,8 @@ class OutboundCalls {
     // For an idempotent call, the result of SendPingIfDue().
     std::optional<uint64_t> ping_offset;
     std::optional<Result<std::string>> result;
+    // `result` is the handler's, and no transport failure.
+    bool has_response = false;
   };
 
   // Returns the number of bytes that had been received when the latest ping was queued. The peer
@@ -105,10 +109,10 @@ class OutboundCalls {
 
   Status HandleFrame(const Frame& frame) {
     if (frame.type == FrameType::kResponse) {
-      FinishCall(frame.stream_number, std::string(frame.payload));
+      FinishCall(frame.stream_number, std::string(frame.payload), /*is_response=*/true);
     } else if (frame.type == FrameType::kError) {
       ASSIGN_OR_RETURN(Error error, DeserializeValue<Error>(frame.payload, "error frame"));
-      FinishCall(frame.stream_number, std::unexpected(std::move(error)));
+      FinishCall(frame.stream_number, std::unexpected(std::move(error)), /*is_response=*/true);
     } else if (frame.type == FrameType::kDrain) {
       draining_ = true;
       CloseIfDrained();
@@ -118,10 +122,11 @@ class OutboundCalls {
     return {};
   }
 
-  void FinishCall(uint64_t stream_number, Result<std::string> result) {
+  void FinishCall(uint64_t stream_number, Result<std::string> result, bool is_response = false) {
     const auto entry = calls_.extract(stream_number);
     if (!entry) return;
     entry.mapped()->result = std::move(result);
+    entry.mapped()->has_response = is_response;
     entry.mapped()->chunks.EndStream();
     CloseIfDrained();
   }

@@ -77,6 +77,9 @@ struct CallOptions {
   // call fails with kUnavailable.
   FormatLevel format_level = FormatLevel::kV1;
   ResponseTimeout first_response_timeout;
+  // If not null, it is set when the request was sent and the handler's result is not returned. Even
+  // after kUnavailable, the handler of an idempotent call may then still run.
+  bool* is_unanswered = nullptr;
 };
 
 // Authenticated, multiplexed calls between nodes. It lives as long as the process. Thread-safe.

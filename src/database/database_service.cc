@@ -202,7 +202,7 @@ class NodeDatabaseService final : public DatabaseService {
   PrimaryManager primaries_{node_, streams_};
   PrimaryResolver resolver_{node_, catalog_, streams_, takeovers_, wake_assignments_, primaries_};
   BackupService backups_{node_, home_stores_, catalog_, primaries_};
-  ReplicaManager replicas_{node_, catalog_};
+  ReplicaManager replicas_{node_, catalog_, std::bind_front(&OwnerControl::SendUsage, &control_)};
   PrimaryExecutor primary_executor_{node_};
   MemoryController memory_controller_{node_, primaries_, replicas_, primary_executor_};
   QueryRouter router_{node_, catalog_, primaries_, resolver_, replicas_, primary_executor_};

@@ -1,4 +1,4 @@
-#include "tests/database/test_cluster.h"
+#include "tests/database/cache_test_support.h"
 
 namespace wakedb {
 namespace {
@@ -288,6 +288,66 @@ TEST(Regions, ConcurrentCreatorsOfOneNameHaveOneWinner) {
       EXPECT_ERROR(cluster.ExecuteSql("us-1", {"SELECT 1"}), ErrorCode::kNotFound);
     }
   });
+}
+
+// Keeps the replica in "eu" open.
+void ReadOnReplicaFor(TestCluster& cluster, Duration duration) {
+  for (const TimePoint end_time = GetTime() + duration; GetTime() < end_time; SleepFor(200ms))
+    ASSERT_OK(cluster.ExecuteSql("eu-0", {"SELECT max(length(value)) FROM items"}, {5s}));
+}
+
+TEST(Replica, AdoptsANewSizeLimit) {
+  for (const bool delays_subscription : {false, true}) {
+    RunWithCluster({.regions = {"us", "eu"}, .nodes_per_region = 1}, [&](TestCluster& cluster) {
+      const auto set_limit = [&](uint64_t size_bytes) {
+        ASSERT_OK(cluster.CallAdministration("us-0", &Administration::UpdateDatabase, "db",
+                                             DatabaseSettings{.max_size_bytes = size_bytes}));
+        ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+      };
+      ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+      set_limit(kMiB);
+      if (delays_subscription) {
+        // The replica has read the manifest with the old limit, and subscribes in the next epoch.
+        ASSERT_OK(cluster.ExecuteSql("eu-0", {kCountItems}, {5s}));
+        cluster.GetSimulation().SetLinkBlocked("eu-0", "us-0", true);
+        SleepFor(200ms);
+      } else {
+        ReadOnReplicaFor(cluster, 2s);
+      }
+      set_limit(100 * kMiB);
+      cluster.GetSimulation().SetLinkBlocked("eu-0", "us-0", false);
+      ReadOnReplicaFor(cluster, 8s);
+      ASSERT_OK_AND_ASSIGN(
+          const QueryResult result,
+          TestCluster::Client(cluster, "eu-0", "db")
+              .ExecuteSql({"BEGIN CONCURRENT", "INSERT INTO items VALUES (9, zeroblob(1200000))"}));
+      EXPECT_TRUE(result.response.is_replica);
+    });
+  }
+}
+
+TEST(Replica, AdoptsACachePolicyWhoseNoticeItMissed) {
+  RunWithCluster({.regions = {"us", "eu"}, .nodes_per_region = 1, .has_disk_cache = true},
+                 [](TestCluster& cluster) {
+                   CachedItems items(cluster);
+                   const auto has_cached_pages = [&] {
+                     return cluster.GetDisk("eu-0").GetAllocatedBytes() > kMiB;
+                   };
+                   ReadOnReplicaFor(cluster, 20s);
+                   ASSERT_TRUE(has_cached_pages());
+                   cluster.GetProcess("eu-0").SetPaused(true);
+                   SleepFor(8s);
+                   items.SetPolicy("us-0", DatabaseCachePolicy::kNever);
+                   cluster.GetProcess("eu-0").SetPaused(false);
+                   // No read starts another replica.
+                   SleepFor(10s);
+                   EXPECT_FALSE(has_cached_pages());
+                   ReadOnReplicaFor(cluster, 10s);
+                   EXPECT_FALSE(has_cached_pages());
+                   items.SetPolicy("us-0", DatabaseCachePolicy::kAuto);
+                   ReadOnReplicaFor(cluster, 20s);
+                   EXPECT_TRUE(has_cached_pages());
+                 });
 }
 
 }  // namespace

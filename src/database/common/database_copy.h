@@ -116,6 +116,14 @@ class alignas(64) DatabaseCopy {
   const DatabasePolicy policy_;
 };
 
+// A copy's settings are constant, so it must close once this is false for a later manifest (R3).
+inline bool HaveEqualSettings(const Manifest& left, const Manifest& right) {
+  return left.primary_region == right.primary_region &&
+         left.max_size_bytes == right.max_size_bytes && left.cache_policy == right.cache_policy &&
+         left.transaction_mode == right.transaction_mode && left.policy == right.policy &&
+         left.revocation_time == right.revocation_time;
+}
+
 // The policy that applies to the disk cache and the `cache_store` of `node`.
 inline DatabaseCachePolicy GetLocalCachePolicy(const NodeContext& node, const Manifest& manifest) {
   return manifest.policy.AllowsRegion(node.GetLocalNode().region) ? manifest.cache_policy

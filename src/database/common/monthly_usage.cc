@@ -10,7 +10,7 @@
 namespace wakedb {
 namespace {
 
-// The suffix of a path is "<last month>.<database id>".
+// The suffix of a path is "<last month>.<database id>". AddFinalUsage() appends ".<unique id>".
 constexpr std::string_view kFinalUsageRoot = "final-usage/";
 constexpr size_t kListPageSize = 1000;
 constexpr size_t kReadConcurrency = 128;
@@ -88,7 +88,25 @@ Status ArchiveFinalUsage(const RegionalStores& stores, const std::string& name,
       context);
 }
 
-Result<std::vector<DatabaseStatus>> ListFinalUsage(const RegionalStores& stores,
+Status AddFinalUsage(const NodeContext& node, const std::string& name,
+                     const Manifest& last_manifest, const UsageAddition& addition,
+                     const StoreContext& context) {
+  RETURN_IF_ERROR(node.RequireUpgradedCluster("usage after a deletion", FormatLevel::kV5));
+  ASSIGN_OR_RETURN(std::optional<Manifest> tombstone, FindTombstone(node.stores, name, context));
+  if (tombstone && tombstone->database_id != last_manifest.database_id) tombstone.reset();
+  const Manifest& manifest = tombstone ? *tombstone : last_manifest;
+  const uint32_t month_index = GetMonthIndex(addition.time);
+  const std::string suffix =
+      fmt::format("{}.{}.{}", month_index, manifest.database_id.ToString(), addition.id.ToString());
+  const FinalUsage stored{
+      manifest.database_id,   manifest.primary_region,
+      manifest.policy.labels, tombstone ? tombstone->GetDeletionTime() : addition.time,
+      addition.usage,         {{month_index, {}}}};
+  return PutImmutableObject(*node.stores.default_store, MakeNamePath(kFinalUsageRoot, name, suffix),
+                            EncodeObject(stored), context);
+}
+
+Result<FinalUsageListing> ListFinalUsage(const RegionalStores& stores,
                                                    uint32_t month_index, const std::string& prefix,
                                                    const std::string& start_after,
                                                    const std::optional<std::string>& last_name,
@@ -116,7 +134,12 @@ Result<std::vector<DatabaseStatus>> ListFinalUsage(const RegionalStores& stores,
     ASSIGN_OR_RETURN(databases[index], ReadFinalUsage(store, paths[index], context));
     return {};
   }));
-  return databases;
+  FinalUsageListing result;
+  for (size_t index = 0; index < paths.size(); ++index) {
+    const bool is_addition = std::ranges::count(SplitNamePath(kFinalUsageRoot, paths[index]).suffix, '.') > 1;
+    (is_addition ? result.additions : result.databases).push_back(std::move(databases[index]));
+  }
+  return result;
 }
 
 }  // namespace wakedb

@@ -23,10 +23,30 @@ Usage ComputeMonthlyUsage(const DatabaseStatus& status, uint32_t month_index);
 Status ArchiveFinalUsage(const RegionalStores& stores, const std::string& name,
                          const StoreContext& context);
 
+struct UsageAddition {
+  Usage usage;
+  // It selects the month.
+  WallTime time;
+  UniqueId id;
+};
+
+// Stores `addition` in an object of its own, because the final usage of the deleted database of
+// `last_manifest` is immutable. It needs format level 5. Idempotent.
+Status AddFinalUsage(const NodeContext& node, const std::string& name,
+                     const Manifest& last_manifest, const UsageAddition& addition,
+                     const StoreContext& context);
+
+struct FinalUsageListing {
+  // From ArchiveFinalUsage().
+  std::vector<DatabaseStatus> databases;
+  // From AddFinalUsage(). Several can have one id, which `databases` need not have.
+  std::vector<DatabaseStatus> additions;
+};
+
 // Returns the archived databases that were used in or after `month_index`, and whose names have
 // `prefix` and are after `start_after` and not after `last_name`. A damaged object gives a status
 // that has only a name.
-Result<std::vector<DatabaseStatus>> ListFinalUsage(const RegionalStores& stores,
+Result<FinalUsageListing> ListFinalUsage(const RegionalStores& stores,
                                                    uint32_t month_index, const std::string& prefix,
                                                    const std::string& start_after,
                                                    const std::optional<std::string>& last_name,

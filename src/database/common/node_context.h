@@ -5,6 +5,7 @@
 #include "database/common/backup_observer.h"
 #include "database/common/commit_clock.h"
 #include "database/common/cpu_budget.h"
+#include "database/common/request_tickets.h"
 #include "database/common/statement_statistics.h"
 #include "database/common/upload_tracker.h"
 #include "runtime/runtime.h"
@@ -23,6 +24,7 @@ struct NodeContext {
   mutable CommitClock clock{GetLocalNode(), GetLocalStore(), membership, options.max_clock_lead};
   mutable UploadTracker uploads;
   mutable StatementStatistics statements;
+  mutable RequestTickets tickets;
   // Null without a `backup_store`. It is set before the first wake.
   mutable BackupObserver* backups = nullptr;
 

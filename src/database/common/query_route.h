@@ -7,6 +7,7 @@
 
 #include "cluster/node_info.h"
 #include "database/api/session.h"
+#include "database/common/request_tickets.h"
 #include "database/common/round_counts.h"
 #include "log/stream_recovery.h"
 #include "log/stream_writer.h"
@@ -69,6 +70,7 @@ struct ActiveQuery {
   TimePoint deadline;
   // The router adds them to the outcome.
   mutable RoundCounts routing_rounds;
+  mutable TicketState tickets;
 
   bool IsIdempotent() const {
     return envelope.is_stateless_read || (request.is_read_only && envelope.transaction_log.empty());

@@ -1,5 +1,6 @@
 #include "database/listing/database_scan.h"
 
+#include <map>
 #include <set>
 
 #include "database/collection/collection_context.h"
@@ -82,11 +83,10 @@ class DatabaseScan {
         unreachable_regions.insert(outage->region);
     }
     listing_.unreachable_regions.assign(unreachable_regions.begin(), unreachable_regions.end());
-    if (filter_.month_index) RETURN_IF_ERROR(AddDeletedDatabases(*filter_.month_index));
-    std::erase_if(listing_.databases, [&](DatabaseStatus& status) {
+    if (filter_.month_index) RETURN_IF_ERROR(ConvertToMonthlyUsage(*filter_.month_index));
+    std::erase_if(listing_.databases, [&](const DatabaseStatus& status) {
       // A damaged one may match.
       if (status.token.database_id == DatabaseId()) return false;
-      if (filter_.month_index) status.usage = ComputeMonthlyUsage(status, *filter_.month_index);
       return (filter_.month_index && status.usage == Usage()) ||
              !filter_.selector.Matches(status.name, status.primary_region, status.policy.labels);
     });
@@ -178,20 +178,33 @@ class DatabaseScan {
     });
   }
 
-  // After the manifests, so that it finds each database that was deleted before its read.
-  Status AddDeletedDatabases(uint32_t month_index) {
-    ASSIGN_OR_RETURN(std::vector<DatabaseStatus> databases,
+  // Adds the deleted databases, and leaves each status with the usage of that month. After the
+  // manifests, so that it finds each database that was deleted before its read.
+  Status ConvertToMonthlyUsage(uint32_t month_index) {
+    ASSIGN_OR_RETURN(FinalUsageListing archived,
                      ListFinalUsage(node_.stores, month_index, filter_.selector.prefix,
                                     start_after_, listing_.next_cursor, MakeStepContext()));
-    std::set<DatabaseId> deleted_ids;
-    for (const DatabaseStatus& status : databases) deleted_ids.insert(status.token.database_id);
-    deleted_ids.erase(DatabaseId());
-    std::ranges::sort(databases, {}, &DatabaseStatus::deletion_time);
-    for (DatabaseStatus& status : listing_.databases) {
-      if (!deleted_ids.contains(status.token.database_id)) databases.push_back(std::move(status));
-    }
-    if (databases.size() > listing_.databases.size() || !deleted_ids.empty())
-      std::ranges::stable_sort(databases, {}, &DatabaseStatus::name);
+    std::vector<DatabaseStatus> databases;
+    std::map<DatabaseId, size_t> indexes;
+    const auto add_statuses = [&](std::vector<DatabaseStatus>& statuses, bool are_additions) {
+      for (DatabaseStatus& status : statuses) {
+        const DatabaseId id = status.token.database_id;
+        if (id != DatabaseId()) status.usage = ComputeMonthlyUsage(status, month_index);
+        const auto [entry, is_new] = indexes.emplace(id, databases.size());
+        if (is_new || id == DatabaseId()) {
+          databases.push_back(std::move(status));
+        } else if (are_additions) {
+          databases[entry->second].usage += status.usage;
+        }
+      }
+    };
+    add_statuses(archived.databases, /*are_additions=*/false);
+    add_statuses(listing_.databases, /*are_additions=*/false);
+    add_statuses(archived.additions, /*are_additions=*/true);
+    std::ranges::sort(databases, {}, [](const DatabaseStatus& status) {
+      const bool is_live = status.deletion_time == WallTime();
+      return std::tuple(std::string_view(status.name), is_live, status.deletion_time);
+    });
     listing_.databases = std::move(databases);
     return {};
   }

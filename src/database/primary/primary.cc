@@ -376,6 +376,14 @@ std::optional<Usage> Primary::StoreUsage(TimePoint deadline) {
   return status != nullptr && *status ? std::make_optional(usage) : std::nullopt;
 }
 
+Status Primary::AddReplicaUsage(const Usage& usage) {
+  const std::lock_guard lock(mutex_);
+  if (state_ > State::kQuiescing)
+    return MakeError(ErrorCode::kFenced, "database {} was released", GetName());
+  snapshots_.AddReplicaUsage(usage);
+  return {};
+}
+
 Status Primary::FlushTail() {
   const TimePoint deadline = GetTime() + GetNode().options.request_timeout;
   RETURN_IF_ERROR(WaitForProof(deadline));

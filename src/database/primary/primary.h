@@ -97,6 +97,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // Refuses a request that was sent for an earlier state of the database. The request itself may
   // have started the epoch after `observed_epoch`.
   Status CheckObservedEpoch(std::optional<Epoch> observed_epoch) const;
+  Epoch GetEpoch() const { return snapshots_.GetEpoch(); }
 
   StreamId GetStreamId() const { return stream_->GetId(); }
   State GetState() const { return state_; }
@@ -166,7 +167,8 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   // Returns the current totals once the manifest has at least those, or nothing at `deadline`.
   // During a flush, which stores them at its end, it returns nothing at once.
   std::optional<Usage> StoreUsage(TimePoint deadline);
-  void AddReplicaUsage(const Usage& usage) { snapshots_.AddReplicaUsage(usage); }
+  // Fails with kFenced, having added nothing, once a release may have read the final totals.
+  Status AddReplicaUsage(const Usage& usage);
 
   // A query that fails after it has woken the database leaves its GET of the manifest to the timing
   // of the next answer, usually that of its retry.

@@ -9,7 +9,8 @@ class PrimaryExecution {
  public:
   PrimaryExecution(const NodeContext& node, IndexRebuilder& index_rebuilder,
                    SessionBinding& binding, const ActiveQuery& query)
-      : binding_(binding),
+      : tickets_(node.tickets),
+        binding_(binding),
         primary_(*binding.primary),
         query_(query),
         validator_(node.options, binding, query, wait_budget_),
@@ -87,7 +88,7 @@ class PrimaryExecution {
     const uint64_t change_count =
         context.state.total_change_count - query_.envelope.session.portable.total_change_count;
     primary_.GetUsageMeter().RecordProgram(is_final ? change_count : 0,
-                                           is_final && !query_.request.program.steps.empty());
+                                           is_final && !query_.request.program.steps.empty() && tickets_.RedeemTicket(query_.tickets.GetLocalTicket()));
   }
 
   // As in QueryRouter::RouteWithRetries(). The last attempt then counts the request.
@@ -101,6 +102,7 @@ class PrimaryExecution {
     return primary_.GetPages().GetStoreUsage().store_read_bytes;
   }
 
+  RequestTickets& tickets_;
   SessionBinding& binding_;
   Primary& primary_;
   const ActiveQuery& query_;

@@ -33,7 +33,7 @@ Result<QueryAnswer> ExecuteWithoutWrites(const NodeContext& node, IndexRebuilder
   request.is_read_only = true;
   return ExecuteOnPrimary(
       node, index_rebuilder, binding,
-      {query.envelope, request, query.result_sink, query.arrival_time, query.deadline});
+      {query.envelope, request, query.result_sink, query.arrival_time, query.deadline, {}, query.tickets});
 }
 
 }  // namespace

@@ -240,14 +240,7 @@ Status SnapshotWriter::WriteTombstone(DeletionMode mode, const ManifestPredicate
 }
 
 void SnapshotWriter::AdoptManifestLocked(VersionedManifest current) {
-  if (current.manifest.primary_region != stored_.manifest.primary_region ||
-      current.manifest.max_size_bytes != stored_.manifest.max_size_bytes ||
-      current.manifest.cache_policy != stored_.manifest.cache_policy ||
-      current.manifest.transaction_mode != stored_.manifest.transaction_mode ||
-      current.manifest.policy != stored_.manifest.policy ||
-      current.manifest.revocation_time != stored_.manifest.revocation_time) {
-    has_changed_settings_ = true;
-  }
+  if (!HaveEqualSettings(current.manifest, stored_.manifest)) has_changed_settings_ = true;
   stored_ = std::move(current);
 }
 

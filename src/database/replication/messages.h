@@ -25,9 +25,13 @@ struct SubscribeMessage {
   WallTime revocation_time;
   // SnapshotLineage::storage_id. The owner refuses a replica that reads other layers (M6).
   StorageId storage_id;
+  // Of the replica's last manifest. The owner of a later epoch refuses it, because the settings may
+  // have changed in between.
+  std::optional<Epoch> observed_epoch;
 
   WAKEDB_FIELDS(id, database_name, database_id, applied_lsn)
   WAKEDB_FIELDS_V2(revocation_time, storage_id)
+  WAKEDB_FIELDS_V5(observed_epoch)
 };
 
 // Either side can end a subscription. No later probe reply covers it.

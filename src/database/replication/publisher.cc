@@ -236,6 +236,7 @@ class Publisher {
       });
     }
     if (!primary || primary->GetId() != request.database_id ||
+        primary->GetEpoch() > request.observed_epoch.value_or(primary->GetEpoch()) ||
         primary->GetRevocationTime() > request.revocation_time ||
         !primary->GetPolicy().AllowsRegion(channel_.GetPeer().region) ||
         primary->GetPages().GetBase()->lineage.storage_id != request.storage_id)
@@ -255,7 +256,7 @@ class Publisher {
 
   Status HandleMessage(const UsageMessage& message) {
     if (const auto subscription = FindSubscription(message.id))
-      subscription->GetPrimary().AddReplicaUsage(message.usage);
+      std::ignore = subscription->GetPrimary().AddReplicaUsage(message.usage);
     return {};
   }
 

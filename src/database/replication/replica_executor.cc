@@ -138,9 +138,6 @@ Result<QueryAnswer> ExecuteOnSnapshot(Replica& replica, FormatLevel format_level
   };
   const Status executed = replica.GetIsolation().RunProgram(
       CpuIsolation::ProgramKind::kStatelessRead, context, request.stop_token, execute);
-  // The primary counts a read that it has to repeat.
-  replica.GetUsageMeter().RecordProgram(/*rows_written=*/0,
-                                        executed && priority == StorePriority::kQuery);
   RETURN_IF_ERROR(executed);
   answer.response.timing.cpu_time = read_context.cpu_time;
   return answer;
@@ -228,7 +225,12 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
     }
     if (!is_answer_final()) answer = execute();  // F10.
   }
-  if (is_answer_final()) return std::make_optional(std::move(answer));
+  // The primary counts a read that it has to repeat.
+  if (is_answer_final()) {
+    replica->GetUsageMeter().RecordProgram(
+        /*rows_written=*/0, node_.tickets.RedeemTicket(query.tickets.GetLocalTicket()));
+    return std::make_optional(std::move(answer));
+  }
   cold_count.Increment();
   const PageNumber page_number = snapshot->GetUnrequestedPage();
   if (page_number == 0 || missed_pages_.RecordMiss(replica->GetId(), page_number))

@@ -2,7 +2,6 @@
 
 #include "base/metrics.h"
 #include "database/common/admission_controller.h"
-#include "database/common/monthly_usage.h"
 #include "database/common/region_restriction.h"
 #include "database/takeover/inherited_tail.h"
 
@@ -35,17 +34,16 @@ void ReplicaManager::StartReplica(const std::string& name, bool is_hot) {
 void ReplicaManager::EndFeed(const std::string& name, const std::shared_ptr<Feed>& feed) {
   const bool delays_restart = feed->replica && feed->replica->IsClosedForMemory();
   const TimePoint restart_time = GetTime() + kRestartDelay;
-  const bool is_disallowed = feed->is_disallowed;
-  if (is_disallowed) retry_times_.StoreHint(name, restart_time);
+  const bool erases_copies = feed->erases_copies;
+  if (feed->is_disallowed) retry_times_.StoreHint(name, restart_time);
   replicas_.EraseEntry(name, feed->replica);
   if (!delays_restart) feeds_.EraseEntry(name, feed);
   if (!feed->replica) return;
   const DatabaseId id = feed->replica->GetId();
-  const Usage usage = feed->replica->GetUnreportedUsage();
+  usage_reporter_.StartReport(name, std::move(feed->manifest), feed->replica->GetUnreportedUsage());
   *feed = {};  // Frees the replica before the waits.
-  // The notice of the restriction may have missed this node, or preceded the replica.
-  if (is_disallowed) std::ignore = EraseLocalCopies(node_, id, TimePoint::min());
-  StoreUsageIfUnowned(name, id, usage);
+  // The notice of the change may have missed this node, or preceded the replica.
+  if (erases_copies) std::ignore = EraseLocalCopies(node_, id, TimePoint::min());
   if (!delays_restart) return;
   SleepUntil(restart_time);
   feeds_.EraseEntry(name, feed);
@@ -58,27 +56,15 @@ void ReplicaManager::RunFeed(const std::string& name, Feed& feed) {
     const TimePoint start_time = GetTime();
     status = status ? AdvanceReplica(name, feed) : RefreshManifest(name, feed);
     if (!status && !IsRetryable(status.error().code)) feed.replica->Close();
+    // A replica can serve a sleeping database indefinitely, with no primary to report to.
     if (!feed.manifest.owner && start_time - checkpoint_time >= kUsageCheckpointInterval) {
       checkpoint_time = start_time;
       const Usage usage = feed.replica->GetUnreportedUsage();
-      if (StoreUsageIfUnowned(name, feed.replica->GetId(), usage))
-        feed.replica->MarkUsageReported(usage);
+      feed.replica->MarkUsageReported(usage);
+      usage_reporter_.StartReport(name, feed.manifest, usage);
     }
     SleepUntil(start_time + kMinRefreshInterval);
   }
-}
-
-// A replica can serve a sleeping database indefinitely, with no primary to report to.
-bool ReplicaManager::StoreUsageIfUnowned(const std::string& name, DatabaseId id,
-                                         const Usage& usage) {
-  if (usage.request_count == 0) return false;
-  const StoreContext context{GetTime() + node_.options.request_timeout, StorePriority::kBackground};
-  Result<VersionedManifest> stored = catalog_.FindManifest(name, context);
-  if (!stored || stored->manifest.owner || stored->manifest.database_id != id) return false;
-  SetTotalUsage(node_, stored->manifest.usage + usage, stored->manifest);
-  stored =
-      SwapManifest(node_.stores.GetStore(stored->manifest.home_region), name, *stored, context);
-  return stored || stored.HasError(ErrorCode::kOutcomeUnknown);
 }
 
 Status ReplicaManager::RefreshManifest(const std::string& name, Feed& feed) {
@@ -94,9 +80,9 @@ Status ReplicaManager::RefreshManifest(const std::string& name, Feed& feed) {
   // starts a new replica.
   const bool is_outdated =
       feed.replica && (feed.manifest.GetStorageId() != manifest.GetStorageId() ||
-                       feed.replica->GetTransactionMode() != manifest.transaction_mode ||
-                       feed.replica->GetPolicy() != manifest.policy ||
-                       feed.replica->GetRevocationTime() != manifest.revocation_time);
+                       !HaveEqualSettings(feed.manifest, manifest));
+  feed.erases_copies = feed.is_disallowed ||
+                       (is_outdated && manifest.cache_policy == DatabaseCachePolicy::kNever);
   if (is_redundant || is_outdated || feed.is_disallowed) {
     return MakeError(ErrorCode::kPreconditionFailed, "database {} needs no replica here", name);
   }
@@ -130,7 +116,7 @@ Status ReplicaManager::AdvanceReplica(const std::string& name, Feed& feed) {
     if (owner_node && (!feed.follower || subscriber_.IsConnected(*owner_node))) {
       feed.follower.reset();
       feed.replica->GetRowidPool().SetOwner(*owner_node);
-      const Status followed = subscriber_.FollowOwner(*owner_node, feed.replica);
+      const Status followed = subscriber_.FollowOwner(*owner_node, feed.manifest.epoch, feed.replica);
       feed.replica->GetRowidPool().SetOwner(nullptr);
       if (followed) return RefreshManifest(name, feed);
     }

@@ -6,6 +6,7 @@
 #include "database/common/catalog.h"
 #include "database/common/name_table.h"
 #include "database/replication/subscriber.h"
+#include "database/replication/usage_reporter.h"
 #include "log/stream_follower.h"
 
 namespace wakedb {
@@ -14,8 +15,8 @@ namespace wakedb {
 // and closes idle ones. Thread-safe. No public function waits for the network.
 class ReplicaManager {
  public:
-  ReplicaManager(const NodeContext& node, Catalog& catalog)
-      : node_(node), catalog_(catalog), subscriber_(node) {}
+  ReplicaManager(const NodeContext& node, Catalog& catalog, UsageReporter::OwnerSender send_usage)
+      : node_(node), catalog_(catalog), subscriber_(node), usage_reporter_(node, catalog, std::move(send_usage)) {}
 
   std::shared_ptr<Replica> FindReplica(const std::string& name) {
     return replicas_.FindEntry(name);
@@ -34,6 +35,8 @@ class ReplicaManager {
     bool is_hot = false;
     // The last manifest does not allow this node's region.
     bool is_disallowed = false;
+    // It allows this node no cached copy of what the replica has read.
+    bool erases_copies = false;
     std::shared_ptr<Replica> replica;
     Manifest manifest;
     // Set while the replica is cut off from the owner in `manifest`.
@@ -45,8 +48,6 @@ class ReplicaManager {
 
   void RunFeed(const std::string& name, Feed& feed);
   void EndFeed(const std::string& name, const std::shared_ptr<Feed>& feed);
-  // Returns whether the manifest may now include `usage`.
-  bool StoreUsageIfUnowned(const std::string& name, DatabaseId id, const Usage& usage);
   Status RefreshManifest(const std::string& name, Feed& feed);
   Status AdvanceReplica(const std::string& name, Feed& feed);
   Status SweepStream(const std::string& name, Feed& feed);
@@ -55,6 +56,7 @@ class ReplicaManager {
   const NodeContext& node_;
   Catalog& catalog_;
   Subscriber subscriber_;
+  UsageReporter usage_reporter_;
   NameTable<Feed> feeds_;
   NameTable<Replica> replicas_;
   // Until when a database that does not allow this region gets no further attempt.

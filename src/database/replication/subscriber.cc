@@ -59,6 +59,7 @@ class Subscriber::Link {
  public:
   struct Subscription {
     std::shared_ptr<Replica> replica;
+    Epoch epoch = 0;
     Future<Status> outcome;
     bool has_update = false;
     bool has_unreported_update = false;
@@ -146,7 +147,7 @@ class Subscriber::Link {
         replica.SetProbeRequester([this] { RequestProbe(); });
         messages.emplace_back(SubscribeMessage{++last_id_, replica.GetName(), replica.GetId(),
                                                replica.GetAppliedLsn(), replica.GetRevocationTime(),
-                                               replica.GetPages().GetBase()->lineage.storage_id});
+                                               replica.GetPages().GetBase()->lineage.storage_id, subscription->epoch});
         subscriptions_.emplace(last_id_, std::move(subscription));
       }
       if (sends_probe) {
@@ -262,9 +263,10 @@ std::shared_ptr<Subscriber::Link> Subscriber::GetLink(const NodeRef& owner) {
 
 bool Subscriber::IsConnected(const NodeRef& owner) { return GetLink(owner)->IsConnected(); }
 
-Status Subscriber::FollowOwner(const NodeRef& owner, const std::shared_ptr<Replica>& replica) {
+Status Subscriber::FollowOwner(const NodeRef& owner, Epoch epoch, const std::shared_ptr<Replica>& replica) {
   const auto subscription = std::make_shared<Link::Subscription>();
   subscription->replica = replica;
+  subscription->epoch = epoch;
   GetLink(owner)->AddSubscription(subscription);
   return *subscription->outcome.WaitForValue();
 }

@@ -13,8 +13,8 @@ class Subscriber {
   explicit Subscriber(const NodeContext& node) : node_(node) {}
 
   // Feeds `replica` from `owner` until its epoch ends or the replica is closed. Fails if the owner
-  // cannot be reached.
-  Status FollowOwner(const NodeRef& owner, const std::shared_ptr<Replica>& replica);
+  // cannot be reached. `epoch` is that of the replica's last manifest.
+  Status FollowOwner(const NodeRef& owner, Epoch epoch, const std::shared_ptr<Replica>& replica);
 
   // Whether a channel to `owner` is open. If not, starts opening one. Never suspends.
   bool IsConnected(const NodeRef& owner);

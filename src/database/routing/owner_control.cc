@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "base/error_effect.h"
 #include "cluster/heartbeat_reader.h"
 #include "database/caching/cache_service.h"
 #include "database/common/manifest_conditions.h"
@@ -58,11 +59,13 @@ struct OwnerControl::Request {
   std::optional<WallTime> expiry_time;
   std::optional<DatabaseSelector> selector;
   std::optional<JobId> job_id;
+  // For kAddUsage.
+  std::optional<Usage> usage;
 
   WAKEDB_FIELDS(operation, database_name, database_id)
   WAKEDB_FIELDS_V3(observed_epoch, notice)
   WAKEDB_FIELDS_V4(includes_disks, expiry_time)
-  WAKEDB_FIELDS_V5(selector, job_id)
+  WAKEDB_FIELDS_V5(selector, job_id, usage)
 };
 
 Result<VersionedManifest> OwnerControl::FlushDatabase(const std::string& name, TimePoint deadline) {
@@ -177,6 +180,16 @@ std::optional<OwnerStatus> OwnerControl::InspectOwner(const std::string& name,
   if (!reply) return std::nullopt;
   auto status = DeserializeValue<OwnerStatus>(*reply, "owner status");
   return status ? std::make_optional(*std::move(status)) : std::nullopt;
+}
+
+Status OwnerControl::SendUsage(const std::string& name, const Manifest& manifest,
+                               const Usage& usage, TimePoint deadline) {
+  RETURN_IF_ERROR(node_.RequireUpgradedCluster("a report of usage", FormatLevel::kV5));
+  ASSIGN_OR_RETURN(const NodeRef target, FindPrimaryNode(node_, name, manifest, deadline));
+  Request request{ControlOperation::kAddUsage, name, manifest.database_id};
+  request.usage = usage;
+  RETURN_IF_ERROR(SendRequest(*target, request, deadline));
+  return {};
 }
 
 Status OwnerControl::DropCaches(const std::string& name, DatabaseId database_id,
@@ -489,6 +502,12 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
       status.backup = node_.backups->GetProgress(*primary);
     return SerializeValue(status, node_.GetFormatLevel());
   }
+  if (request.operation == ControlOperation::kAddUsage) {
+    Status added = AddUsage(request);
+    if (!added) RuleOutCommit(added.error());
+    RETURN_IF_ERROR(added);
+    return std::string();
+  }
   if (request.operation == ControlOperation::kWaitForClaim) {
     RETURN_IF_ERROR(resolver_.WaitForClaim(name, GetTime() + kInspectTimeout));
     return std::string();
@@ -533,6 +552,25 @@ Result<std::string> OwnerControl::HandlePeerRequest(std::string_view message,
     RETURN_IF_ERROR(ControlPrimary(request, stop_token));
   }
   return std::string();
+}
+
+Status OwnerControl::AddUsage(const Request& request) {
+  const std::string& name = request.database_name;
+  // Before the caller's deadline, at which the outcome would be unknown.
+  const TimePoint deadline = GetTime() + node_.options.request_timeout / 2;
+  // C9. The caller then adds it to the manifest.
+  ASSIGN_OR_RETURN(const bool was_retained,
+                   primaries_.GetRetainedClaims().ReleaseClaim(name, deadline));
+  if (was_retained) return MakeError(ErrorCode::kFenced, "database {} was released", name);
+  ASSIGN_OR_RETURN(
+      const PrimaryLocation location,
+      resolver_.ResolvePrimary(name, PrimaryResolver::Requester::kAdministration, deadline));
+  const std::shared_ptr<Primary>& primary = location.local_primary;
+  if (!primary || primary->GetId() != request.database_id)
+    return MakeError(ErrorCode::kFenced, "this node does not own database {}", name);
+  // A primary whose claim is refused stores nothing.
+  RETURN_IF_ERROR(primary->WaitForState(Primary::State::kActive, deadline));
+  return primary->AddReplicaUsage(request.usage.value_or(Usage()));
 }
 
 Status OwnerControl::ControlPrimary(const Request& request, const std::stop_token& stop_token) {

@@ -23,7 +23,8 @@ enum class ControlOperation : uint8_t {
   kPurgeCache,              // Format level 4.
   kReplaceInheritedLayers,  // Format level 4.
   kCompactAndSleep,         // Format level 4.
-  kMaxValue = kCompactAndSleep
+  kAddUsage,                // Format level 5.
+  kMaxValue = kAddUsage
 };
 
 // What only a database's owner knows.
@@ -103,6 +104,9 @@ class OwnerControl {
                                 TimePoint deadline) {
     return SendToOwner(name, manifest, ControlOperation::kReplaceInheritedLayers, deadline);
   }
+  // Adds a replica's usage to the owner's totals. Any error but kOutcomeUnknown has added nothing.
+  Status SendUsage(const std::string& name, const Manifest& manifest, const Usage& usage,
+                   TimePoint deadline);
   // C6 for an unreadable manifest: stops the stream of every node that may own the name's database.
   // The caller must have read the ETag that it will replace.
   Status FenceUnknownOwner(const std::string& name, TimePoint deadline);
@@ -132,6 +136,7 @@ class OwnerControl {
   // down. Returns whether the stream is closed.
   Result<bool> FenceUnlistedStream(ObjectStore& store, StreamId stream_id,
                                    std::span<const NodeStatus> nodes, TimePoint deadline);
+  Status AddUsage(const Request& request);
   Status ControlPrimary(const Request& request, const std::stop_token& stop_token);
   // Returns once `primary` has closed, either with a tombstone or, if the request's conditions do
   // not hold, with a release.

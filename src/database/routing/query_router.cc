@@ -38,10 +38,12 @@ struct ForwardingOptions {
   std::optional<UniqueId> next_binding_id;
   // F7.
   WallTime send_time;
+  RequestTicket ticket;
 
   WAKEDB_FIELDS(timeout)
   WAKEDB_FIELDS_V3(next_binding_id)
   WAKEDB_FIELDS_V4(send_time)
+  WAKEDB_FIELDS_V5(ticket)
 };
 
 // The sender's instance has references.
@@ -226,11 +228,14 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
   if (query.result_sink && !query.envelope.is_stateless_read) next_binding_id = GenerateUniqueId();
   std::stop_source refresh_source(std::nostopstate);
   const absl::Cleanup stop_refresh = [&] { refresh_source.request_stop(); };
+  const RequestTicket ticket = query.IsIdempotent()
+                                   ? node_.tickets.SelectTicket(query.tickets, target.incarnation)
+                                   : RequestTicket();
   const std::string message = SerializeValue(
       ForwardedQuery<const QueryEnvelope&, const QueryRequest&>{
           query.envelope,
           query.request,
-          {query.deadline - GetTime(), next_binding_id, GetWallTime()}},
+          {query.deadline - GetTime(), next_binding_id, GetWallTime(), ticket}},
       level);
   std::string fragments;
   MemoryReservation fragment_reservation;
@@ -258,13 +263,18 @@ Result<QueryOutcome> QueryRouter::SendQuery(const NodeInfo& target, const Active
     return status;
   };
   // The target enforces the statement timeouts, and the connection detects its failure.
-  ASSIGN_OR_RETURN(
-      const std::string reply,
-      node_.peers.CallPeer(target, PeerMethod::kExecuteProgram, message, kNoDeadline,
-                           query.result_sink ? &chunk_sink : nullptr,
-                           {query.request.stop_token, query.IsIdempotent(), level, timeout}));
+  bool is_unanswered = false;
+  const Result<std::string> reply = node_.peers.CallPeer(
+      target, PeerMethod::kExecuteProgram, message, kNoDeadline,
+      query.result_sink ? &chunk_sink : nullptr,
+      {query.request.stop_token, query.IsIdempotent(), level, timeout, &is_unanswered});
+  if (is_unanswered && !query.tickets.unanswered_incarnation) {
+    query.tickets.unanswered_incarnation = target.incarnation;
+    query.tickets.unanswered = ticket;
+  }
+  RETURN_IF_ERROR(reply);
   if (target.region != node_.GetLocalNode().region) ++query.routing_rounds.cross_region_count;
-  Result<QueryOutcome> outcome = DeserializeValue<QueryOutcome>(reply, "query outcome");
+  Result<QueryOutcome> outcome = DeserializeValue<QueryOutcome>(*reply, "query outcome");
   if (!outcome) {
     SetEffect(outcome.error(), ErrorEffect::kUnknown);
   } else if (const auto* redirect = std::get_if<QueryRedirect>(&*outcome)) {
@@ -281,7 +291,7 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
                                                  const std::stop_token& stop_token) {
   ASSIGN_OR_RETURN(auto forwarded, DeserializeValue<ForwardedQuery<>>(message, "forwarded query"));
   auto& [envelope, request, options] = forwarded;
-  const auto& [timeout, next_binding_id, send_time] = options;
+  const auto& [timeout, next_binding_id, send_time, ticket] = options;
   envelope.freshness.send_time = std::max(envelope.freshness.send_time, send_time);
   request.stop_token = stop_token;
   const WorkScope scope(ClassifyQuery(envelope));
@@ -310,6 +320,7 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
   // With the wait for admission, even the cheapest reads would seem worth spreading.
   const TimePoint start_time = GetTime();
   const ActiveQuery query{envelope, request, sink ? &*sink : nullptr, now, deadline};
+  query.tickets.received = ticket;
   ASSIGN_OR_RETURN(QueryOutcome outcome, DispatchAdmittedQuery(query));
   if (auto* const redirect = std::get_if<QueryRedirect>(&outcome)) {
     redirect->routing_rounds = query.routing_rounds;
@@ -345,6 +356,7 @@ std::optional<Result<QueryOutcome>> QueryRouter::TryForwardRead(const ActiveQuer
   const std::optional<ResultSink> sink = MakeTrackingSink(query.result_sink, has_streamed);
   const ActiveQuery forwarded{envelope, query.request, sink ? &*sink : nullptr, query.arrival_time,
                               query.deadline};
+  forwarded.tickets = query.tickets;
   const NodeRef hint = envelope.route.may_use_hint ? FindPrimaryHint(name) : nullptr;
   Result<QueryOutcome> outcome = hint ? QueryOutcome(QueryRedirect{*hint, {.may_use_hint = false}})
                                       : DispatchByManifest(forwarded, /*may_use_replica=*/false);
@@ -357,6 +369,7 @@ std::optional<Result<QueryOutcome>> QueryRouter::TryForwardRead(const ActiveQuer
     outcome = SendQuery(redirect->node, forwarded, timeout);
   }
   query.routing_rounds += forwarded.routing_rounds;
+  query.tickets = forwarded.tickets;
   if (has_streamed || (outcome && std::holds_alternative<QueryAnswer>(*outcome)))
     return std::make_optional(std::move(outcome));
   InvalidateRoute(name);
