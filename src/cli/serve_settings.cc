@@ -122,6 +122,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
     BindSetting("max_tail_image_bytes", database.max_tail_image_bytes, "Size of the whole pages of large commits that a log tail may hold beyond max_tail_bytes."),
     BindSetting("request_timeout", database.request_timeout, "Limit on routing, waking, proving freshness and waiting for the write lock."),
     BindSetting("commit_timeout", database.commit_timeout, "A commit not confirmed within this time has an unknown outcome."),
+    BindSetting("trust_leases", database.trust_leases, "If false, each read with a freshness requirement waits for a store request, so that no pause of the machine can make it stale."),
     BindSetting("max_clock_lead", database.max_clock_lead, "A node whose clock is further ahead of the store's and of its peers' median owns no database."),
     BindSetting("idle_session_timeout", database.idle_session_timeout, "A session without requests for this long loses its temporary objects."),
     BindSetting("max_open_databases", database.max_open_databases, "Awake databases."),

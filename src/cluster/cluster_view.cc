@@ -54,12 +54,16 @@ void ClusterView::RefreshConclusions() {
 }
 
 void ClusterView::RefreshPeerClock() {
-  if (const auto origin = detector_.ComputeMedianClockOrigin()) peer_clock_origin_ = *origin;
+  const PeerClocks clocks = detector_.ComputePeerClocks();
+  if (clocks.median_origin) peer_clock_origin_ = *clocks.median_origin;
+  min_majority_origin_ = clocks.min_majority_origin;
+  max_majority_origin_ = clocks.max_majority_origin;
 }
 
-std::optional<WallTime> ClusterView::GetPeerClockOrigin() const {
+PeerClocks ClusterView::GetPeerClocks() const {
   const WallTime origin = peer_clock_origin_;
-  return origin == WallTime::min() ? std::nullopt : std::optional(origin);
+  return {origin == WallTime::min() ? std::nullopt : std::optional(origin), min_majority_origin_,
+          max_majority_origin_};
 }
 
 bool ClusterView::HasHeartbeatStopped(std::string_view node_id) {

@@ -49,7 +49,7 @@ class ClusterView {
     return placement_.GetPlacement(region, database_name);
   }
   TimePoint GetLastDrainTime() const { return last_drain_time_; }
-  std::optional<WallTime> GetPeerClockOrigin() const;
+  PeerClocks GetPeerClocks() const;
   bool HasHeartbeatStopped(std::string_view node_id);
   bool IsReplaceable(std::string_view node_id);
 
@@ -65,6 +65,8 @@ class ClusterView {
   std::atomic<TimePoint> last_drain_time_ = TimePoint::min();
   // The minimum stands for none.
   std::atomic<WallTime> peer_clock_origin_ = WallTime::min();
+  std::atomic<WallTime> min_majority_origin_ = WallTime::min();
+  std::atomic<WallTime> max_majority_origin_ = WallTime::max();
   ReadMostlyMutex stopped_ids_mutex_;
   // Both are sorted. A change needs `mutex_` too.
   std::vector<std::string> stopped_ids_;

@@ -270,16 +270,26 @@ std::vector<NodeStatus> FailureDetector::ListNodes() const {
   return nodes;
 }
 
-std::optional<WallTime> FailureDetector::ComputeMedianClockOrigin() const {
-  std::vector<WallTime::duration::rep> origins;
+PeerClocks FailureDetector::ComputePeerClocks() const {
+  std::vector<WallTime> min_origins;
+  std::vector<WallTime> max_origins;
   for (const auto& [id, member] : members_) {
-    if (member.clock_origin && member.is_probed && !member.HasEnded())
-      origins.push_back(member.clock_origin->time_since_epoch().count());
+    if (!member.clock_origin || !member.is_probed || member.HasEnded()) continue;
+    min_origins.push_back(member.min_clock_origin);
+    max_origins.push_back(*member.clock_origin);
   }
-  if (origins.empty()) return std::nullopt;
-  std::ranges::sort(origins);
-  return WallTime(WallTime::duration(
-      std::midpoint(origins[(origins.size() - 1) / 2], origins[origins.size() / 2])));
+  const size_t peer_count = max_origins.size();
+  if (peer_count == 0) return {};
+  std::ranges::sort(min_origins, std::greater());
+  std::ranges::sort(max_origins);
+  PeerClocks clocks{WallTime(
+      WallTime::duration(std::midpoint(max_origins[(peer_count - 1) / 2].time_since_epoch().count(),
+                                       max_origins[peer_count / 2].time_since_epoch().count())))};
+  if (const size_t majority_count = (peer_count + 1) / 2 + 1; majority_count <= peer_count) {
+    clocks.min_majority_origin = min_origins[majority_count - 1];
+    clocks.max_majority_origin = max_origins[majority_count - 1];
+  }
+  return clocks;
 }
 
 Member* FailureDetector::FindMember(std::string_view node_id) {

@@ -22,6 +22,8 @@ struct Member {
   std::optional<SlotNumber> next_slot;
   // Of its wall clock, from its latest answer.
   std::optional<WallTime> clock_origin;
+  // The lower bound from the same answer.
+  WallTime min_clock_origin;
   // As it has announced.
   bool is_clock_ahead = false;
   // False while only an old heartbeat shows that the node exists.
@@ -87,7 +89,7 @@ class FailureDetector {
   std::vector<const Heartbeat*> ListRegionalHeartbeats() const;
   std::vector<NodeStatus> ListNodes() const;
   // Of the other nodes that have answered and not ended.
-  std::optional<WallTime> ComputeMedianClockOrigin() const;
+  PeerClocks ComputePeerClocks() const;
 
   Member* FindMember(std::string_view node_id);
   // Returns null unless the member has the incarnation of `node`.

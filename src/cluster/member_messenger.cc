@@ -66,10 +66,11 @@ Result<NodeInfo> MemberMessenger::HandleMessage(std::string_view bytes,
     sender->is_clock_ahead = message.is_clock_ahead;
     if (request_time) {
       detector.RecordAnswer(*sender, GetTime() - *request_time);
+      const WallTime wall_time =
+          std::max(message.wall_time.value_or(message.heartbeat.wall_time), WallTime());
       // An upper bound, so that no delay makes this node's clock seem ahead.
-      sender->clock_origin = ComputeClockOrigin(
-          std::max(message.wall_time.value_or(message.heartbeat.wall_time), WallTime()),
-          *request_time);
+      sender->clock_origin = ComputeClockOrigin(wall_time, *request_time);
+      sender->min_clock_origin = ComputeClockOrigin(wall_time, GetTime());
     } else {
       sender->probe_silence = 0s;
     }

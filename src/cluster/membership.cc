@@ -103,7 +103,7 @@ class HeartbeatMembership final : public Membership {
     return loads;
   }
 
-  std::optional<WallTime> GetPeerClockOrigin() override { return view_.GetPeerClockOrigin(); }
+  PeerClocks GetPeerClocks() override { return view_.GetPeerClocks(); }
 
   void SetClockAhead(bool is_ahead) override {
     const auto lock = view_.Lock();

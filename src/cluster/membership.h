@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cluster/clock_origin.h"
 #include "cluster/peer_network.h"
 #include "store/regional_stores.h"
 
@@ -102,9 +103,8 @@ class Membership {
   // Returns the other active nodes of this region that currently answer probes, sorted by id.
   virtual std::vector<PeerLoad> ListPeerLoads() = 0;
 
-  // The median of the other nodes' wall clocks, as an origin (cluster/clock_origin.h). It outlasts
-  // those nodes, and is absent until one has answered. Lock-free.
-  virtual std::optional<WallTime> GetPeerClockOrigin() = 0;
+  // Lock-free.
+  virtual PeerClocks GetPeerClocks() = 0;
   // While `is_ahead`, no node's placement or ListPeerLoads() includes this one.
   virtual void SetClockAhead(bool is_ahead) = 0;
 

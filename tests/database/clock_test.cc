@@ -55,6 +55,30 @@ TEST_P(ClockTest, TimestampForkHasExactlyTheEarlierCommits) {
   });
 }
 
+TEST_P(ClockTest, MajorityOfNodesDatesTheCommitsOfAWrongClock) {
+  for (const Duration offset : std::initializer_list<Duration>{1500ms, 300ms, -300ms, -60s}) {
+    RunWithCluster(MakeOptions(), [&](TestCluster& cluster) {
+      const std::string owner_id = cluster.CreateItemsDatabase("us-0").value().response.node_id;
+      SleepFor(2s);
+      cluster.GetProcess(owner_id).ShiftWallClock(offset);
+      ExpectExactTimestampForks(cluster, cluster.GetOtherNodeId(owner_id));
+    });
+  }
+}
+
+TEST_P(ClockTest, OneWrongPeerDoesNotMisdateCommits) {
+  for (const size_t node_count : {2, 3, 4}) {
+    for (const Duration offset : {500ms, -500ms}) {
+      RunWithCluster(MakeOptions(node_count), [&](TestCluster& cluster) {
+        const std::string owner_id = cluster.CreateItemsDatabase("us-0").value().response.node_id;
+        cluster.GetProcess(cluster.GetOtherNodeId(owner_id)).ShiftWallClock(offset);
+        SleepFor(2s);
+        ExpectExactTimestampForks(cluster, owner_id);
+      });
+    }
+  }
+}
+
 TEST_P(ClockTest, RevocationEndsEarlierTokensAndNoLaterOne) {
   for (const auto clock_offset : {0ms, -900ms, -30000ms, 1500ms}) {
     RunWithCluster(MakeOptions(), [&](TestCluster& cluster) {

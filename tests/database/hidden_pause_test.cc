@@ -177,5 +177,61 @@ TEST(HiddenPause, FastClockDoesNotAgeTheSnapshotOfATransaction) {
   });
 }
 
+TEST(HiddenPause, OnlyTheIntervalBetweenAClientsTimesAgesItsSnapshot) {
+  for (const Duration clock_offset : std::initializer_list<Duration>{-48h, 0s, 48h}) {
+    RunWithCluster({.nodes_per_region = 1}, [&](TestCluster& cluster) {
+      ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+      TestCluster::Client client(cluster, "us-0", "db");
+      ASSERT_OK(client.ExecuteSql({"BEGIN", kCountItems}, MakeFreshness(2s, clock_offset)));
+      ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+      SleepFor(1s);
+      EXPECT_OK(client.ExecuteSql({kCountItems}, MakeFreshness(2s, clock_offset)));
+      cluster.GetProcess("us-0").SetFrozen(true);
+      SleepFor(3s);
+      cluster.GetProcess("us-0").SetFrozen(false);
+      // A clock that is behind shows no pause.
+      EXPECT_EQ(client.ExecuteSql({kCountItems}, MakeFreshness(2s, clock_offset)).has_value(),
+                clock_offset < 0s);
+    });
+  }
+}
+
+TEST(HiddenPause, SlowTransitOfTheFirstRequestDoesNotAgeASnapshot) {
+  RunWithCluster({.nodes_per_region = 1}, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    TestCluster::Client client(cluster, "us-0", "db");
+    ASSERT_OK(client.ExecuteSql({"BEGIN", kCountItems}, MakeFreshness(2s, -5s)));
+    ASSERT_OK(cluster.ExecuteSql("us-0", {kInsertItem}));
+    EXPECT_OK(client.ExecuteSql({kCountItems}, MakeFreshness(2s)));
+  });
+}
+
+TEST(HiddenPause, PrimaryThatTrustsNoLeaseServesNoStaleRead) {
+  TestClusterOptions options;
+  options.database.trust_leases = false;
+  // After the longer time, the database sleeps with a retained claim.
+  for (const Duration idle_time : std::initializer_list<Duration>{0s, 1min}) {
+    for (const Duration bound : {0s, 1s}) {
+      RunWithCluster(options, [&](TestCluster& cluster) {
+        const std::string owner_id = cluster.CreateItemsDatabase("us-0").value().response.node_id;
+        SleepFor(idle_time);
+        InsertDuringFreeze(cluster, owner_id, cluster.GetOtherNodeId(owner_id));
+        EXPECT_EQ(cluster.ExecuteSql(owner_id, {kCountItems}, {bound}).value().GetInteger(), 1);
+      });
+    }
+  }
+}
+
+TEST(HiddenPause, ReplicaThatTrustsNoLeaseServesNoStaleRead) {
+  TestClusterOptions options{.regions = {"us", "eu"}, .nodes_per_region = 1};
+  options.database.trust_leases = false;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_EQ(cluster.CountOnReplica({std::nullopt}), 0);
+    InsertDuringFreeze(cluster, "eu-0", "us-0");
+    EXPECT_EQ(cluster.ExecuteSql("eu-0", {kCountItems}, {1s}).value().GetInteger(), 1);
+  });
+}
+
 }  // namespace
 }  // namespace wakedb

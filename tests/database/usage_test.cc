@@ -115,8 +115,7 @@ TEST(Usage, ReplicasDoNotChargeTheNextDatabaseOfTheirName) {
     // The reports succeed only after the creation.
     cluster.GetBucket("us").SetInterceptor(
         [&](const InterceptedRequest& request, RequestBehavior& behavior) {
-          if (IsPut(request, "final-usage/") &&
-              std::ranges::count(request.key, '.') > 1)
+          if (IsPut(request, "final-usage/") && std::ranges::count(request.key, '.') > 1)
             behavior.fault = StoreFault::kSlowDown;
         });
     ASSERT_OK(cluster.DeleteDatabase("us-0", "db", /*purges=*/false));

@@ -93,6 +93,10 @@ struct DatabaseOptions {
   Duration commit_timeout = 20s;
   // A node whose clock is further ahead of the store's and of its peers' median owns no database.
   Duration max_clock_lead = 2s;
+  // If false, only a store request that follows a read's arrival proves its freshness (F7), so no
+  // pause can make it stale. On by default because a warm read otherwise waits for a GET. Turn it
+  // off on machines that can resume with both clocks unchanged (journal/clocks.md).
+  bool trust_leases = true;
   // Another region takes over the databases of one whose nodes are all down, once their heartbeats
   // have stood still for this long in a bucket that accepts writes. Zero turns that off.
   Duration region_failover_timeout = 8s;

@@ -35,13 +35,28 @@ WallTime CommitClock::GetCurrentTime() const {
 
 Result<WallTime> CommitClock::GetCommitTime() const {
   const WallTime wall_time = GetWallTime();
-  RETURN_IF_ERROR(CheckLead(wall_time));
-  return std::max(wall_time, AdvanceClockOrigin(min_store_origin_, GetTime()));
+  const TimePoint now = GetTime();
+  PeerClocks peers = membership_.GetPeerClocks();
+  // Below that level, an answer has only the time of its sender's last heartbeat.
+  if (GetFormatLevel() < FormatLevel::kV4) peers = {peers.median_origin};
+  WallTime origin = ComputeClockOrigin(wall_time, now);
+  RETURN_IF_ERROR(CheckLead(origin, peers.median_origin));
+  // A majority of the nodes outvotes this one, unless the store contradicts it.
+  const WallTime min_store_origin = min_store_origin_;
+  if (peers.max_majority_origin >= min_store_origin)
+    origin = std::min(origin, peers.max_majority_origin);
+  if (peers.min_majority_origin <= max_store_origin_.load())
+    origin = std::max(origin, peers.min_majority_origin);
+  return AdvanceClockOrigin(std::max(origin, min_store_origin), now);
 }
 
-Status CommitClock::CheckLead(WallTime wall_time) const {
-  const WallTime origin = ComputeClockOrigin(wall_time, GetTime());
-  const std::optional<WallTime> peer_origin = membership_.GetPeerClockOrigin();
+Status CommitClock::CheckLead() const {
+  const WallTime wall_time = GetWallTime();
+  return CheckLead(ComputeClockOrigin(wall_time, GetTime()),
+                   membership_.GetPeerClocks().median_origin);
+}
+
+Status CommitClock::CheckLead(WallTime origin, std::optional<WallTime> peer_origin) const {
   // The store's rounding counts against a node that its peers show to be ahead, and otherwise for
   // it.
   const WallTime reference_origin =

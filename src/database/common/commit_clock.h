@@ -27,12 +27,13 @@ class CommitClock {
   // The later of the node's clock and a lower bound of the store's. Retention ends by the earlier
   // of the two, so a slow clock does not shorten it.
   WallTime GetCurrentTime() const;
-  // The same for a commit. Commit times never fall, so one from a fast clock would misdate all
-  // later commits. Fails as CheckLead() does.
+  // The same for a commit, but the node's clock is first limited to the times of a majority of the
+  // nodes. Commit times never fall, so one from a fast clock would misdate all later commits. Fails
+  // as CheckLead() does.
   Result<WallTime> GetCommitTime() const;
   // Fails with kUnavailable if the node's clock is over `max_lead` ahead of the store's and of the
   // median of its peers'. Lock-free.
-  Status CheckLead() const { return CheckLead(GetWallTime()); }
+  Status CheckLead() const;
 
   // A time after the issue of every token that preceded the last SynchronizeWithStore(), if the
   // node's or the store's clock is right. It can be 2 s in the future.
@@ -43,7 +44,7 @@ class CommitClock {
   FormatLevel GetFormatLevel() const { return membership_.GetFormatLevel(); }
 
  private:
-  Status CheckLead(WallTime wall_time) const;
+  Status CheckLead(WallTime origin, std::optional<WallTime> peer_origin) const;
 
   const NodeInfo& node_;
   ObjectStore& store_;

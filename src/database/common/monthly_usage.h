@@ -46,10 +46,9 @@ struct FinalUsageListing {
 // Returns the archived databases that were used in or after `month_index`, and whose names have
 // `prefix` and are after `start_after` and not after `last_name`. A damaged object gives a status
 // that has only a name.
-Result<FinalUsageListing> ListFinalUsage(const RegionalStores& stores,
-                                                   uint32_t month_index, const std::string& prefix,
-                                                   const std::string& start_after,
-                                                   const std::optional<std::string>& last_name,
-                                                   const StoreContext& context);
+Result<FinalUsageListing> ListFinalUsage(const RegionalStores& stores, uint32_t month_index,
+                                         const std::string& prefix, const std::string& start_after,
+                                         const std::optional<std::string>& last_name,
+                                         const StoreContext& context);
 
 }  // namespace wakedb

@@ -54,6 +54,8 @@ struct QueryEnvelope {
   bool prefers_replica_transaction = false;
   // If not empty, the program continues the transaction of a QueryTransfer.
   std::string transaction_log;
+  // The setting of the node that handles the query. It is not serialized.
+  bool trusts_leases = true;
 
   WAKEDB_FIELDS(database_name, freshness, session, is_stateless_read, streams_results, route)
   WAKEDB_FIELDS_V4(prefers_replica_transaction, transaction_log)
@@ -77,7 +79,12 @@ struct ActiveQuery {
   }
   bool IsLinearizable() const { return envelope.freshness.max_staleness == Duration::zero(); }
 
-  RequestTimes GetTimes() const { return {envelope.freshness.send_time, arrival_time}; }
+  // F7. Without `trust_leases`, the query may have been sent after the end of any lease.
+  WallTime GetSendTime() const {
+    constexpr WallTime kLatestSendTime = WallTime::max() - 1us;
+    return envelope.trusts_leases ? envelope.freshness.send_time : kLatestSendTime;
+  }
+  RequestTimes GetTimes() const { return {GetSendTime(), arrival_time}; }
 
   // Returns `bound` on a clock that is as slow as the protocol allows.
   static Duration ToLocalBound(Duration bound) {
@@ -91,18 +98,17 @@ struct ActiveQuery {
   bool AcceptsFreshTime(TimePoint time, WallTime lease_expiry = WallTime::max()) const {
     const Freshness& freshness = envelope.freshness;
     if (!IsWithinBound(time, freshness.max_staleness)) return false;
-    if (!freshness.max_staleness || freshness.send_time == WallTime()) return true;
+    if (!freshness.max_staleness || GetSendTime() == WallTime()) return true;
     // F7.
     const WallTime required_time =
-        freshness.send_time - std::chrono::floor<WallTime::duration>(GetLocalBound());
+        GetSendTime() - std::chrono::floor<WallTime::duration>(GetLocalBound());
     return (time >= arrival_time && required_time < lease_expiry) ||
            CoversSendTime(time, *freshness.max_staleness);
   }
   // F7: whether a copy that is fresh as of `time` is within `bound` by the sender's clock.
   bool CoversSendTime(TimePoint time, Duration bound) const {
     const Duration remaining_time = ToLocalBound(bound) - (GetTime() - time);
-    return envelope.freshness.send_time <=
-           GetWallTime() + std::chrono::floor<WallTime::duration>(remaining_time);
+    return GetSendTime() <= GetWallTime() + std::chrono::floor<WallTime::duration>(remaining_time);
   }
   // By this node's clocks alone.
   bool IsWithinBound(TimePoint time, std::optional<Duration> bound) const {

@@ -87,8 +87,9 @@ class PrimaryExecution {
     const bool is_final = executed || !MayRouterRetry(executed.error().code);
     const uint64_t change_count =
         context.state.total_change_count - query_.envelope.session.portable.total_change_count;
-    primary_.GetUsageMeter().RecordProgram(is_final ? change_count : 0,
-                                           is_final && !query_.request.program.steps.empty() && tickets_.RedeemTicket(query_.tickets.GetLocalTicket()));
+    primary_.GetUsageMeter().RecordProgram(
+        is_final ? change_count : 0, is_final && !query_.request.program.steps.empty() &&
+                                         tickets_.RedeemTicket(query_.tickets.GetLocalTicket()));
   }
 
   // As in QueryRouter::RouteWithRetries(). The last attempt then counts the request.

@@ -31,9 +31,14 @@ Result<QueryAnswer> ExecuteWithoutWrites(const NodeContext& node, IndexRebuilder
   }
   QueryRequest request = query.request;
   request.is_read_only = true;
-  return ExecuteOnPrimary(
-      node, index_rebuilder, binding,
-      {query.envelope, request, query.result_sink, query.arrival_time, query.deadline, {}, query.tickets});
+  return ExecuteOnPrimary(node, index_rebuilder, binding,
+                          {query.envelope,
+                           request,
+                           query.result_sink,
+                           query.arrival_time,
+                           query.deadline,
+                           {},
+                           query.tickets});
 }
 
 }  // namespace

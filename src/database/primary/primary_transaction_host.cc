@@ -7,8 +7,24 @@ namespace wakedb {
 
 void PrimaryTransactionHost::UpdateSnapshotFreshTime() {
   const std::optional<Lsn> pinned_lsn = binding_.GetPinnedLsn();
-  if (pinned_lsn && *pinned_lsn >= primary_.GetPipeline().GetShownLsn())
-    binding_.snapshot_fresh_time = query_.arrival_time;
+  if (pinned_lsn && *pinned_lsn >= primary_.GetPipeline().GetShownLsn()) MarkSnapshotFresh();
+}
+
+void PrimaryTransactionHost::MarkSnapshotFresh() {
+  binding_.snapshot_fresh_time = query_.arrival_time;
+  binding_.snapshot_send_time = query_.request.freshness.send_time;
+}
+
+// F7: the interval between two of the client's own times includes a pause that this node's clocks
+// have missed, and does not depend on the offset of the client's clock. It also includes the
+// transit of the earlier request, so it counts only if the later time shows such a pause too.
+bool PrimaryTransactionHost::IsSnapshotWithinBound(Duration bound) const {
+  const TimePoint fresh_time = binding_.snapshot_fresh_time;
+  if (!query_.IsWithinBound(fresh_time, bound)) return false;
+  return binding_.snapshot_send_time == WallTime() ||
+         query_.request.freshness.send_time - binding_.snapshot_send_time <=
+             std::chrono::floor<WallTime::duration>(bound) ||
+         query_.CoversSendTime(fresh_time, bound);
 }
 
 void PrimaryTransactionHost::PinCursorSnapshot() {
@@ -34,8 +50,7 @@ Status PrimaryTransactionHost::CheckSnapshotAge(std::string_view sql) const {
   RETURN_IF_ERROR(ReadLeadingHints(sql, hints));
   hints.AddBound(query_.envelope.freshness.GetMaxSnapshotAge());
   const Duration max_age = hints.min_nonzero_bound;
-  if (max_age == Duration::max() || query_.IsWithinBound(binding_.snapshot_fresh_time, max_age))
-    return {};
+  if (max_age == Duration::max() || IsSnapshotWithinBound(max_age)) return {};
   return MakeError(ErrorCode::kInvalidArgument,
                    "the snapshot of the open transaction is older than max_staleness_ms={}",
                    max_age / 1ms);
@@ -43,7 +58,7 @@ Status PrimaryTransactionHost::CheckSnapshotAge(std::string_view sql) const {
 
 SnapshotRef PrimaryTransactionHost::BeginRead(bool may_write) {
   PageStore& pages = primary_.GetPages();
-  binding_.snapshot_fresh_time = query_.arrival_time;
+  MarkSnapshotFresh();
   // The head has this program's own commits, and is the only state that can be upgraded.
   const bool needs_head =
       may_write || validator_.GetObservedLsn() > primary_.GetPipeline().GetConfirmedLsn();

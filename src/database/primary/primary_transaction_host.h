@@ -51,6 +51,9 @@ class PrimaryTransactionHost final : public TransactionHost, public RowidSource 
   void RecordRootPageChange() override;
 
  private:
+  void MarkSnapshotFresh();
+  bool IsSnapshotWithinBound(Duration bound) const;
+
   const NodeContext& node_;
   IndexRebuilder& index_rebuilder_;
   SessionBinding& binding_;

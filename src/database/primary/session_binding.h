@@ -19,6 +19,8 @@ struct SessionBinding {
   std::weak_ptr<const Snapshot> pinned_snapshot;
   // No commit after `pinned_snapshot` was acknowledged before this time.
   TimePoint snapshot_fresh_time;
+  // When the client sent the request that arrived then, by its own clock. Zero if it did not say.
+  WallTime snapshot_send_time;
   // Expired unless the connection holds the write lock.
   std::weak_ptr<WriteTransaction> write_transaction;
   // Null unless the open transaction may have to be checked against the confirmed state.

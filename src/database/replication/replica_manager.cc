@@ -81,8 +81,8 @@ Status ReplicaManager::RefreshManifest(const std::string& name, Feed& feed) {
   const bool is_outdated =
       feed.replica && (feed.manifest.GetStorageId() != manifest.GetStorageId() ||
                        !HaveEqualSettings(feed.manifest, manifest));
-  feed.erases_copies = feed.is_disallowed ||
-                       (is_outdated && manifest.cache_policy == DatabaseCachePolicy::kNever);
+  feed.erases_copies =
+      feed.is_disallowed || (is_outdated && manifest.cache_policy == DatabaseCachePolicy::kNever);
   if (is_redundant || is_outdated || feed.is_disallowed) {
     return MakeError(ErrorCode::kPreconditionFailed, "database {} needs no replica here", name);
   }
@@ -116,7 +116,8 @@ Status ReplicaManager::AdvanceReplica(const std::string& name, Feed& feed) {
     if (owner_node && (!feed.follower || subscriber_.IsConnected(*owner_node))) {
       feed.follower.reset();
       feed.replica->GetRowidPool().SetOwner(*owner_node);
-      const Status followed = subscriber_.FollowOwner(*owner_node, feed.manifest.epoch, feed.replica);
+      const Status followed =
+          subscriber_.FollowOwner(*owner_node, feed.manifest.epoch, feed.replica);
       feed.replica->GetRowidPool().SetOwner(nullptr);
       if (followed) return RefreshManifest(name, feed);
     }

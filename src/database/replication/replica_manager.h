@@ -16,7 +16,10 @@ namespace wakedb {
 class ReplicaManager {
  public:
   ReplicaManager(const NodeContext& node, Catalog& catalog, UsageReporter::OwnerSender send_usage)
-      : node_(node), catalog_(catalog), subscriber_(node), usage_reporter_(node, catalog, std::move(send_usage)) {}
+      : node_(node),
+        catalog_(catalog),
+        subscriber_(node),
+        usage_reporter_(node, catalog, std::move(send_usage)) {}
 
   std::shared_ptr<Replica> FindReplica(const std::string& name) {
     return replicas_.FindEntry(name);

@@ -147,7 +147,8 @@ class Subscriber::Link {
         replica.SetProbeRequester([this] { RequestProbe(); });
         messages.emplace_back(SubscribeMessage{++last_id_, replica.GetName(), replica.GetId(),
                                                replica.GetAppliedLsn(), replica.GetRevocationTime(),
-                                               replica.GetPages().GetBase()->lineage.storage_id, subscription->epoch});
+                                               replica.GetPages().GetBase()->lineage.storage_id,
+                                               subscription->epoch});
         subscriptions_.emplace(last_id_, std::move(subscription));
       }
       if (sends_probe) {
@@ -263,7 +264,8 @@ std::shared_ptr<Subscriber::Link> Subscriber::GetLink(const NodeRef& owner) {
 
 bool Subscriber::IsConnected(const NodeRef& owner) { return GetLink(owner)->IsConnected(); }
 
-Status Subscriber::FollowOwner(const NodeRef& owner, Epoch epoch, const std::shared_ptr<Replica>& replica) {
+Status Subscriber::FollowOwner(const NodeRef& owner, Epoch epoch,
+                               const std::shared_ptr<Replica>& replica) {
   const auto subscription = std::make_shared<Link::Subscription>();
   subscription->replica = replica;
   subscription->epoch = epoch;

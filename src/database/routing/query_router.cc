@@ -151,6 +151,7 @@ Result<QueryAnswer> QueryRouter::RouteWithRetries(QueryEnvelope& envelope,
                           now + node_.options.request_timeout};
   envelope.streams_results = result_sink != nullptr;
   envelope.route = {};
+  envelope.trusts_leases = node_.options.trust_leases;
   std::string previous_message;
   for (Backoff backoff;;) {
     Result<QueryAnswer> answer = FollowRedirects(envelope, query);
@@ -293,6 +294,7 @@ Result<std::string> QueryRouter::HandlePeerQuery(std::string_view message,
   auto& [envelope, request, options] = forwarded;
   const auto& [timeout, next_binding_id, send_time, ticket] = options;
   envelope.freshness.send_time = std::max(envelope.freshness.send_time, send_time);
+  envelope.trusts_leases = node_.options.trust_leases;
   request.stop_token = stop_token;
   const WorkScope scope(ClassifyQuery(envelope));
   ResourceCharge fiber_charge(Resource::kRequestFibers);
