@@ -1,4 +1,4 @@
-/* D4, G5, M1, M4, N4 and N6 with one lost object: the name's manifest or tombstone in either of two
+/* D4, G5, M1, M4, N4, N6 and N7 with one lost object: the name's manifest or tombstone in either of two
  * buckets, which a hint, a relocation or a creator can replace. Each store request is one step, a
  * failed request ends its operation, and a pause includes a write that lands late. A paused
  * operation runs beside a sequence of others. */
@@ -39,10 +39,14 @@ bool is_frozen[2], has_loss, has_relocated;
 bool has_hint_writer, has_unchecked_tombstone;
 /* N6 misses its tombstone, so the name can seem free. The layers must still be kept. */
 bool has_late_creator;
+bool has_creation_marker;
 byte running_count;
 
 #define NAMES_NO_DATABASE(bucket) (stored[bucket].kind == TOMBSTONE && stored[bucket].storage_id == 0)
 #define IS_PLACEHOLDER(bucket) (NAMES_NO_DATABASE(bucket) && !stored[bucket].has_revocation_time)
+/* N7: the creation marker names revision 2 in bucket 0, unless an earlier release created it. */
+#define HAS_CREATION_MARKER(bucket) (has_creation_marker && (bucket) == 0 && \
+  NAMES_NO_DATABASE(0) && !IS_PLACEHOLDER(0) && stored[0].revision == 2)
 #define IS_REPLACEMENT(bucket, earlier_revision) (NAMES_NO_DATABASE(bucket) && \
   ((earlier_revision) > stored[bucket].revision || (earlier_revision) <= stored[bucket].creation_time))
 #define MAY_DELETE_LAYERS(ignores_replacement, ignores_placeholder) (entry_bucket != bucket || \
@@ -172,7 +176,10 @@ inline DiscardFork() {
 
 /* N5 and N6. A creator and a stream's collector decide in the same way. */
 inline FindManifest() {
-  atomic { REQUIRE(stored[bucket].kind == TOMBSTONE); is_placeholder = IS_PLACEHOLDER(bucket) };
+  atomic {
+    REQUIRE(stored[bucket].kind == TOMBSTONE && (!HAS_CREATION_MARKER(bucket) || NO_N7_LOOKUP));
+    is_placeholder = IS_PLACEHOLDER(bucket)
+  };
   atomic {
     REQUIRE(entry_etag == seen_entry_etag);
     assert(!is_placeholder || has_loss); /* CORRUPT is reported only after a loss. */
@@ -205,7 +212,8 @@ start:
        seen_etag = stored[1 - bucket].etag; seen_revision = stored[1 - bucket].target_revision;
        goto finish_relocation
     :: has_loss && entry_bucket != bucket -> READ_ENTRY; goto repair_entry
-    :: recorded_id[bucket] != 0 && stored[bucket].kind == TOMBSTONE ->
+    :: recorded_id[bucket] != 0 && stored[bucket].kind == TOMBSTONE &&
+       (!HAS_CREATION_MARKER(bucket) || NO_N7_COLLECTOR) ->
        seen_etag = stored[bucket].etag; seen_revision = recorded_id[bucket] / 2;
        is_creating = stored[bucket].revision <= seen_revision;
        is_replacement = IS_REPLACEMENT(bucket, seen_revision); is_placeholder = IS_PLACEHOLDER(bucket);
@@ -222,6 +230,10 @@ start:
        CreateTombstone(); MarkCreatorTombstone(); goto done
     :: stored[bucket].kind == MISSING && bucket == 0 && live_id == FIRST_STORAGE_ID ->
        stored[bucket].kind = TOMBSTONE; SWAP(bucket); MarkCreatorTombstone(); goto done
+    /* Duplicates of both of the database's own PUTs. */
+    :: stored[bucket].kind == MISSING && bucket == 0 && live_id == FIRST_STORAGE_ID && has_creation_marker ->
+       stored[bucket].kind = TOMBSTONE; SWAP(bucket); SWAP(bucket);
+       stored[bucket].has_revocation_time = true; goto done
     /* Both PUTs of another creator, or its only PUT below format level 3. */
     :: stored[bucket].kind == MISSING && has_loss ->
        CreateTombstone(); stored[bucket].has_revocation_time = true; has_late_creator = true; goto done
@@ -256,7 +268,7 @@ inline LoseManifest(bucket) {
 
 init {
   atomic {
-    if :: live_id = FIRST_STORAGE_ID :: live_id = MAKE_STORAGE_ID(0, 1) fi;
+    if :: live_id = FIRST_STORAGE_ID; has_creation_marker = true :: live_id = MAKE_STORAGE_ID(0, 1) fi;
     recorded_id[0] = live_id;
     stored[0].kind = LIVE; stored[0].revision = live_id / 2 + 1; stored[0].storage_id = live_id;
     run RunOperations(OPERATION_COUNT); run RunOperations(1)

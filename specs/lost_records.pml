@@ -1,10 +1,13 @@
-/* M5 with one lost object: the collector of a closed stream decides whether a database still needs
+/* M5 with lost objects: the collector of a closed stream decides whether a database still needs
  * a commit in it (G1). The database is never deleted, but moves to another bucket and back. Each
  * store request is one step. relocation.pml has the races of M1 to M4, which are serial here. */
 
 #ifndef MOVE_COUNT
 #define MOVE_COUNT 3
 #endif
+
+/* A marker of a release before 0.5.0 has no name, and then only one object is lost. */
+bool has_name_in_marker;
 
 mtype = {MISSING, TOMBSTONE, LIVE, FROZEN};
 mtype kind[2] = {LIVE, TOMBSTONE};
@@ -31,6 +34,7 @@ active proctype MoveDatabase() {
 }
 
 active proctype RetireFirstStorageId() {
+  if :: has_name_in_marker = true :: true fi;
   has_left;
   has_retirement_marker[0] = true;
   has_database_record[0] = false
@@ -38,16 +42,19 @@ active proctype RetireFirstStorageId() {
 
 active proctype LoseObject() {
   bit bucket;
-  atomic {
-    if :: bucket = 0 :: bucket = 1 fi;
-    if
-    :: kind[bucket] = MISSING
-    :: has_database_record[bucket] = false
-    :: has_retirement_marker[bucket] = false
-    :: has_relocation_record[bucket] = false
-    :: has_entry = false
-    fi
-  }
+  do
+  :: atomic {
+       if :: bucket = 0 :: bucket = 1 fi;
+       if
+       :: kind[bucket] = MISSING
+       :: has_database_record[bucket] = false
+       :: has_retirement_marker[bucket] = false
+       :: has_relocation_record[bucket] = false
+       :: has_entry = false
+       fi
+     };
+     has_name_in_marker
+  od
 }
 
 active proctype CollectStream() {
@@ -62,7 +69,11 @@ active proctype CollectStream() {
     :: has_database_record[bucket] ->
        kind[bucket] == TOMBSTONE || kind[bucket] == FROZEN;
        has_name = true
-    :: else -> is_retired = is_retired || has_retirement_marker[bucket]
+    :: else ->
+       atomic {
+         is_retired = is_retired || has_retirement_marker[bucket];
+         has_name = has_retirement_marker[bucket] && has_name_in_marker && !NO_M5_NAME_IN_MARKER
+       }
     fi;
     if
     :: has_relocation_record[bucket] || (has_name && !NO_M5_DATABASE_RECORD) -> goto find_by_name

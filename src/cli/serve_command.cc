@@ -14,6 +14,7 @@
 #include "runtime/real/real_runtime.h"
 #include "runtime/real/signals.h"
 #include "runtime/sync.h"
+#include "store/conditional_write_check.h"
 
 namespace wakedb {
 namespace {
@@ -69,10 +70,22 @@ Status ServeUntilSignal(const ServeConfig& config, const BucketConfig& buckets) 
   }
   for (const auto& tls : config.tls_contexts) SpawnFiber([tls] { tls->ReloadPeriodically(); });
   ASSIGN_OR_RETURN(RegionalStores stores, OpenCheckedStores(config, buckets, options.database));
-  ASSIGN_OR_RETURN(const std::shared_ptr<Node> node, StartNode(options, std::move(stores)));
-  WaitForTerminationSignal();
+  ASSIGN_OR_RETURN(const std::shared_ptr<Node> node, StartNode(options, stores));
+  const auto exit_status = std::make_shared<Future<Status>>();
+  SpawnFiber([exit_status] {
+    WaitForTerminationSignal();
+    exit_status->SetValue({});
+  });
+  SpawnFiber([exit_status, stores, &config] {
+    if (config.store_check_interval == Duration::zero()) return;
+    Error defect =
+        WaitForStoreDefect(stores.GetStore(config.node.region), config.store_check_interval);
+    spdlog::error("store_refused error={:?}", defect.message);
+    exit_status->SetValue(std::unexpected(std::move(defect)));
+  });
+  const Status status = *exit_status->WaitForValue();
   node->DrainNode();
-  return {};
+  return status;
 }
 
 Status RunServeCommand(ServeCommand& command, AllocatorHooks allocator) {

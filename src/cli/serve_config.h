@@ -25,6 +25,7 @@ struct ServeConfig {
   std::string preallocation_mode = "auto";
   StoreSchedulerOptions scheduler{.min_cancelled_get_bytes = 0};
   size_t store_max_connections = 3500;
+  Duration store_check_interval = 15min;
   LoggingOptions logging;
   size_t thread_count = 0;
   size_t isolated_niceness = 10;

@@ -11,8 +11,13 @@ namespace wakedb {
 namespace {
 
 constexpr ObjectFormat kRetirementFormat = {"WKRT", 1};
+constexpr ObjectFormat kCreationMarkerFormat = {"WKCM", 1};
 
 std::string MakeRetirementPath(StorageId storage_id) { return "retired/" + storage_id.ToString(); }
+
+std::string MakeCreationMarkerPath(std::string_view name, uint64_t tombstone_revision) {
+  return fmt::format("created/{}/{}", name, tombstone_revision);
+}
 
 DatabasePhase DeterminePhase(const DatabaseRecord& record, const Manifest& manifest) {
   if (!manifest.is_tombstone && manifest.GetStorageId() == record.database_id) {
@@ -43,6 +48,7 @@ Result<DatabaseState> ReadDatabaseState(ObjectStore& store, StorageId storage_id
   // The tombstone is stored before the record. Without this check the id would seem to be in
   // creation, and garbage collection would cancel it and delete its layers.
   if (state.stored.etag.empty()) return MakeMissingManifestError(state.record.name);
+  RETURN_IF_ERROR(CheckCreationIsUnfinished(store, state.record.name, state.stored, context));
   state.phase = DeterminePhase(state.record, state.stored.manifest);
   return state;
 }
@@ -62,14 +68,43 @@ Result<DatabaseState> ReadStateByDatabaseId(ObjectStore& store, DatabaseId datab
                        .stored = std::move(stored)};
 }
 
+Status MarkCreationFinished(ObjectStore& store, std::string_view name, uint64_t tombstone_revision,
+                            const StoreContext& context) {
+  return PutImmutableObject(store, MakeCreationMarkerPath(name, tombstone_revision),
+                            EncodeEnvelope(kCreationMarkerFormat, ""), context);
+}
+
+Status CheckCreationIsUnfinished(ObjectStore& store, const std::string& name,
+                                 const VersionedManifest& stored, const StoreContext& context) {
+  const Manifest& manifest = stored.manifest;
+  if (manifest.database_id != DatabaseId() || manifest.IsPlaceholder()) return {};
+  ASSIGN_OR_RETURN(const bool is_finished,
+                   HasObject(store, MakeCreationMarkerPath(name, manifest.revision), context));
+  if (!is_finished) return {};
+  // Otherwise the creation has finished since `stored` was read.
+  ASSIGN_OR_RETURN(const VersionedManifest current, ReadManifestOrTombstone(store, name, context));
+  if (current.manifest.revision != manifest.revision) return {};
+  return MakeMissingManifestError(name);
+}
+
 Result<bool> IsDatabaseRetired(ObjectStore& store, StorageId storage_id,
                                const StoreContext& context) {
   return HasObject(store, MakeRetirementPath(storage_id), context);
 }
 
-Status MarkDatabaseRetired(ObjectStore& store, StorageId storage_id, const StoreContext& context) {
+Status MarkDatabaseRetired(ObjectStore& store, StorageId storage_id, const StoreContext& context,
+                           std::string_view name) {
   return PutImmutableObject(store, MakeRetirementPath(storage_id),
-                            EncodeEnvelope(kRetirementFormat, ""), context);
+                            EncodeEnvelope(kRetirementFormat, name), context);
+}
+
+Result<std::string> ReadRetiredName(ObjectStore& store, StorageId storage_id,
+                                    const StoreContext& context) {
+  const std::string key = MakePartitionedKey(MakeRetirementPath(storage_id));
+  ASSIGN_OR_RETURN(const StoredObject object, store.GetObject(key, std::nullopt, context));
+  ASSIGN_OR_RETURN(const std::string_view name,
+                   DecodeEnvelope(kRetirementFormat, object.bytes, key));
+  return std::string(name);
 }
 
 Status CheckLayerIsCurrent(ObjectStore& store, DatabaseId database_id, const LayerId& layer_id,

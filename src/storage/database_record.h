@@ -49,9 +49,22 @@ Result<DatabaseState> ReadDatabaseState(ObjectStore& store, StorageId storage_id
 Result<DatabaseState> ReadStateByDatabaseId(ObjectStore& store, DatabaseId database_id,
                                             const StoreContext& context);
 
+// N7: records that a database has replaced the name's `tombstone_revision`, which names none.
+Status MarkCreationFinished(ObjectStore& store, std::string_view name, uint64_t tombstone_revision,
+                            const StoreContext& context);
+// N7, for `stored`, which was read from `store`. Fails with kCorrupt if it is that tombstone and
+// still current, because duplicates of its PUTs have then replaced a lost manifest.
+Status CheckCreationIsUnfinished(ObjectStore& store, const std::string& name,
+                                 const VersionedManifest& stored, const StoreContext& context);
+
 Result<bool> IsDatabaseRetired(ObjectStore& store, StorageId storage_id,
                                const StoreContext& context);
-Status MarkDatabaseRetired(ObjectStore& store, StorageId storage_id, const StoreContext& context);
+// `name` is that of the id's record, which the marker replaces.
+Status MarkDatabaseRetired(ObjectStore& store, StorageId storage_id, const StoreContext& context,
+                           std::string_view name = {});
+// Returns that name. It is empty in a marker of a release before 0.5.0.
+Result<std::string> ReadRetiredName(ObjectStore& store, StorageId storage_id,
+                                    const StoreContext& context);
 
 // For a reader of `database_id` that found a layer missing. Fails with a retryable error if the
 // layer may have been collected, and succeeds if its absence is corruption.

@@ -11,6 +11,7 @@ constexpr size_t kRaceCount = 32;
 constexpr size_t kWritersPerRace = 4;
 constexpr size_t kMaxConcurrentRaces = 8;
 constexpr size_t kReadCheckCount = 16;
+constexpr Duration kRecheckTimeout = 30s;
 
 std::unexpected<Error> MakeUnsupportedError(std::string_view defect, std::string_view key) {
   return MakeError(ErrorCode::kPreconditionFailed,
@@ -136,6 +137,19 @@ Status CheckConditionalWrites(ObjectStore& store, TimePoint deadline) {
   races.JoinAll();
   RETURN_IF_ERROR(status);
   return race_status ? read_status : race_status;
+}
+
+Error WaitForStoreDefect(ObjectStore& store, Duration interval) {
+  while (true) {
+    SleepFor(AddJitter(interval));
+    if (store.IsOverloaded()) continue;
+    const auto check_store = [&] {
+      return CheckConditionalWrites(store, GetTime() + kRecheckTimeout);
+    };
+    if (!check_store().HasError(ErrorCode::kPreconditionFailed)) continue;
+    if (Status confirmed = check_store(); confirmed.HasError(ErrorCode::kPreconditionFailed))
+      return std::move(confirmed).error();
+  }
 }
 
 Result<bool> RefusesSwapOfMissingKey(ObjectStore& store, TimePoint deadline) {

@@ -66,6 +66,32 @@ TEST(LostManifest, HintFreesNeitherTheNameNorTheLayersNorTheLog) {
   }
 }
 
+TEST(LostManifest, DuplicatesOfItsCreatorsTombstonesFreeNeitherTheNameNorTheLayers) {
+  RunWithTwoRegions([](CollectionFixture& fixture) {
+    TestCluster& cluster = fixture.cluster;
+    const std::string file = fixture.ExportDatabase("db").value();
+    Manifest duplicate;
+    fixture.bucket.SetInterceptor([&](const InterceptedRequest& request, auto&) {
+      if (IsPut(request, "/databases/"))
+        duplicate = ReadManifest(*fixture.store, "fork", {kNoDeadline}).value().manifest;
+    });
+    ASSERT_OK(fixture.ForkDatabase("fork", {"db"}));
+    fixture.bucket.SetInterceptor(nullptr);
+    ASSERT_TRUE(duplicate.is_tombstone && !duplicate.IsPlaceholder());
+    SleepFor(1s);
+    const Manifest lost = OverwriteManifest(fixture, "us", duplicate, "fork");
+    EXPECT_ERROR(cluster.CallAdministration("eu-0", &Administration::InspectDatabase, "fork"),
+                 ErrorCode::kCorrupt, "manifests/fork");
+    EXPECT_ERROR(fixture.CreateDatabase("fork"), ErrorCode::kCorrupt, "manifests/fork");
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::DeleteAndPurgeDatabase, "db"));
+    WaitForCollection();
+    WaitForCollection();
+    OverwriteManifest(fixture, "us", lost, "fork");
+    EXPECT_FALSE(fixture.ListPaths("layers/").empty());
+    EXPECT_TRUE(fixture.HasContent("fork", file));
+  });
+}
+
 // Leaves "db" frozen in us and live in eu with another row. The entry points to us, and no node
 // runs.
 void InterruptRelocation(CollectionFixture& fixture) {

@@ -287,6 +287,41 @@ TEST(Purge, KeepsARestorableForkOfAReusedNameWhileOneOfItsObjectsIsMissing) {
   }
 }
 
+TEST(Purge, KeepsAForkThatLostItsPinAfterTheCollectorHasStoredItsCopy) {
+  RunWithFixture([](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    const std::string expected_file = fixture.ExportDatabase("db").value();
+    ASSERT_OK(fixture.ForkDatabase("fork", {"db"}));
+    const PathSet paths = fixture.ListPaths("pins/");
+    const std::string& copy_path = *paths.begin();
+    ASSERT_THAT(copy_path, testing::HasSubstr("-copy/"));
+    // As after release 0.2.0.
+    ASSERT_OK(fixture.store->DeleteObject(MakePartitionedKey(copy_path), {kNoDeadline}));
+    WaitForCollection();
+    EXPECT_EQ(fixture.ListPaths("pins/"), paths);
+    ASSERT_OK(fixture.store->DeleteObject(MakePartitionedKey(*paths.rbegin()), {kNoDeadline}));
+    std::ignore = DeleteAndPurge(fixture, "db");
+    EXPECT_FALSE(fixture.ListPaths("layers/").empty());
+    EXPECT_TRUE(fixture.HasContent("fork", expected_file));
+  });
+}
+
+TEST(Purge, CopyOfAPinThatLandsAfterItsReleaseIsDeleted) {
+  RunWithFixture([](CollectionFixture& fixture) {
+    ASSERT_OK(fixture.CreateDatabase("db"));
+    ASSERT_OK(fixture.ForkDatabase("fork", {"db"}));
+    const std::string copy_key = MakePartitionedKey(*fixture.ListPaths("pins/").begin());
+    ASSERT_OK(fixture.store->DeleteObject(copy_key, {kNoDeadline}));
+    fixture.HoldRequests(StoreOperation::kPut, copy_key);
+    fixture.WaitForHeldRequest();
+    ASSERT_OK(DeleteAndPurge(fixture, "fork"));
+    ASSERT_THAT(fixture.ListPaths("pins/"), testing::IsEmpty());
+    fixture.ReleaseRequests();
+    SleepFor(1s);
+    EXPECT_THAT(fixture.ListPaths("pins/"), testing::IsEmpty());
+  });
+}
+
 TEST(Purge, DamagedPinOfARestorableForkDeletesNoLayer) {
   const auto test = [](CollectionFixture& fixture) {
     ASSERT_OK(fixture.CreateDatabase("db"));

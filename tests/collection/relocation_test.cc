@@ -404,7 +404,8 @@ TEST(Relocation, LogOfARelocatedDatabaseIsNotTrimmedBeforeRecovery) {
 }
 
 TEST(Relocation, LogIsNotTrimmedBeforeRecoveryIfARelocationRecordIsMissing) {
-  for (const bool is_first_id_retired : {false, true}) {
+  for (const auto [is_first_id_retired, loses_both] :
+       {std::pair(false, false), std::pair(true, false), std::pair(true, true)}) {
     SCOPED_TRACE(is_first_id_retired);
     TestClusterOptions options = MakeRegionOptions();
     options.database.collection.pass_interval = 10min;
@@ -414,7 +415,11 @@ TEST(Relocation, LogIsNotTrimmedBeforeRecoveryIfARelocationRecordIsMissing) {
       for (const char* region : {"eu", "us"}) ASSERT_OK(RelocateDatabase(fixture, "db", region));
       while (is_first_id_retired && CountObjects(fixture, "us", "retired/") == 0) SleepFor(10s);
       ASSERT_EQ(CountObjects(fixture, "us", "retired/"), is_first_id_retired ? 1 : 0);
-      ASSERT_OK(DeletePath(fixture, "us", GetRelocationRecordPath(fixture)));
+      const std::string record_path = GetRelocationRecordPath(fixture);
+      ASSERT_OK(DeletePath(fixture, "us", record_path));
+      if (loses_both) {
+        ASSERT_OK(DeletePath(fixture, "eu", record_path));
+      }
       ASSERT_OK(fixture.cluster.ExecuteSql("us-0", {kInsertItem}));
       fixture.cluster.KillNode("us-0");
       fixture.cluster.StartNode("us-0");

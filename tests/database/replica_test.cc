@@ -330,20 +330,23 @@ TEST(Replica, AdoptsACachePolicyWhoseNoticeItMissed) {
   RunWithCluster({.regions = {"us", "eu"}, .nodes_per_region = 1, .has_disk_cache = true},
                  [](TestCluster& cluster) {
                    CachedItems items(cluster);
-                   ReadOnReplicaFor(cluster, 10s);
-                   ASSERT_TRUE(items.IsOnDisk("eu-0"));
+                   const auto has_cached_pages = [&] {
+                     return cluster.GetDisk("eu-0").GetAllocatedBytes() > kMiB;
+                   };
+                   ReadOnReplicaFor(cluster, 20s);
+                   ASSERT_TRUE(has_cached_pages());
                    cluster.GetProcess("eu-0").SetPaused(true);
                    SleepFor(8s);
                    items.SetPolicy("us-0", DatabaseCachePolicy::kNever);
                    cluster.GetProcess("eu-0").SetPaused(false);
                    // No read starts another replica.
                    SleepFor(10s);
-                   EXPECT_FALSE(items.IsOnDisk("eu-0"));
+                   EXPECT_FALSE(has_cached_pages());
                    ReadOnReplicaFor(cluster, 10s);
-                   EXPECT_FALSE(items.IsOnDisk("eu-0"));
+                   EXPECT_FALSE(has_cached_pages());
                    items.SetPolicy("us-0", DatabaseCachePolicy::kAuto);
                    ReadOnReplicaFor(cluster, 20s);
-                   EXPECT_TRUE(items.IsOnDisk("eu-0"));
+                   EXPECT_TRUE(has_cached_pages());
                  });
 }
 

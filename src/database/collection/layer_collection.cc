@@ -157,7 +157,8 @@ Status FinishPurge(const CollectionContext& context, const DatabaseRecord& recor
   // After the layers, so that a repeated purge request still finds the database.
   RETURN_IF_ERROR(DeleteNamedObjects(context, record));
   if (!is_unpinned) return {};
-  RETURN_IF_ERROR(MarkDatabaseRetired(context.store, record.database_id, context.request));
+  RETURN_IF_ERROR(
+      MarkDatabaseRetired(context.store, record.database_id, context.request, record.name));
   return context.DeletePaths(std::array{MakeDatabaseRecordPath(record.database_id)});
 }
 

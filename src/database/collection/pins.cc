@@ -50,14 +50,22 @@ Result<std::optional<Pin>> ReadEffectivePin(ObjectStore& store, const std::strin
   return pin;
 }
 
-// Accepts a missing copy, because a fork of an earlier release has none.
-Status CheckPinCopy(ObjectStore& store, const std::string& pin_path, const StoreContext& context) {
-  const std::string key = MakePartitionedKey(MakePinCopyPath(pin_path));
+// Stores a missing copy, as for a fork of release 0.2.0. As in G4, the pin's release has not begun
+// if it is still required after that PUT, and so will delete the copy too.
+Status CheckPinCopy(ObjectStore& store, const std::string& pin_path, std::string pin_bytes,
+                    const std::function<Status()>& check_is_required, const StoreContext& context) {
+  const std::string path = MakePinCopyPath(pin_path);
+  const std::string key = MakePartitionedKey(path);
   const Result<StoredObject> object = store.GetObject(key, std::nullopt, context);
-  if (object.HasError(ErrorCode::kNotFound)) return {};
-  RETURN_IF_ERROR(object);
-  RETURN_IF_ERROR(DecodeObject<Pin>(object->bytes, key));
-  return {};
+  if (!object.HasError(ErrorCode::kNotFound)) {
+    RETURN_IF_ERROR(object);
+    RETURN_IF_ERROR(DecodeObject<Pin>(object->bytes, key));
+    return {};
+  }
+  // After a failure the pin is still intact, and the next call tries again.
+  if (!check_is_required()) return {};
+  std::ignore = PutImmutableObject(store, path, std::move(pin_bytes), context);
+  return check_is_required() ? Status() : store.DeleteObject(key, context);
 }
 
 // The placeholder does not decode, so ListPinnedLayers() fails for its source in every release.
@@ -68,7 +76,7 @@ Status CheckPin(ObjectStore& store, const std::string& path,
   if (!object.HasError(ErrorCode::kNotFound)) {
     RETURN_IF_ERROR(object);
     RETURN_IF_ERROR(DecodeObject<Pin>(object->bytes, key));
-    return CheckPinCopy(store, path, context);
+    return CheckPinCopy(store, path, std::string(object->bytes), check_is_required, context);
   }
   // After the GET, because the pin may have been released since the caller read its manifest.
   RETURN_IF_ERROR(check_is_required());

@@ -15,7 +15,8 @@ inline constexpr std::string_view kPinPrefix = "pins/";
 // Returns "pins/<source id>/<version>/<fork id>".
 std::string MakePinPath(StorageId source_id, uint64_t version, StorageId fork_id);
 // Returns "pins/<source id>/<version>-copy/<fork id>". Every release reads that object as a pin, so
-// the loss of either object releases no layer. Forks of earlier releases have no copy.
+// the loss of either object releases no layer. A fork of release 0.2.0 has no copy until
+// CheckRequiredPins() stores it.
 std::string MakePinCopyPath(std::string path);
 // Returns nothing if `path` is not a pin's.
 std::optional<StorageId> ParsePinSourceId(std::string_view path);

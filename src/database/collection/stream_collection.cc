@@ -39,8 +39,12 @@ Result<DatabaseState> FindDatabaseState(const NodeContext& node, Catalog& catalo
     ASSIGN_OR_RETURN(DatabaseState state, ReadStateByDatabaseId(*store, database_id, context));
     if (state.phase < DatabasePhase::kLive) continue;
     // A relocation retires the first storage id too, and this bucket's relocation record may be
-    // lost. Another bucket then has one.
+    // lost. For a marker without a name, another bucket then has one.
     if (state.phase == DatabasePhase::kRetired) {
+      const StorageId storage_id = GetInitialStorageId(database_id);
+      ASSIGN_OR_RETURN(std::string name, ReadRetiredName(*store, storage_id, context));
+      if (!name.empty())
+        return FindStateByName(node, catalog, {storage_id, std::move(name)}, context);
       is_retired = true;
       continue;
     }

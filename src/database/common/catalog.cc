@@ -73,6 +73,15 @@ Status RepairCatalogEntry(const RegionalStores& stores, const std::string& name,
   return SwapCatalogEntry(stores, name, entry, home_region, context);
 }
 
+// N7. The creation does not wait for it, and after a failure only lacks that protection.
+void StartCreationMarker(const NodeContext& node, ObjectStore& home, const DatabaseRecord& record) {
+  if (node.GetFormatLevel() < FormatLevel::kV5) return;
+  SpawnFiber([&home, record, deadline = GetTime() + node.options.request_timeout] {
+    std::ignore = MarkCreationFinished(home, record.name, record.tombstone_revision,
+                                       {deadline, StorePriority::kFlush});
+  });
+}
+
 // The serial store requests that find one name's live manifest.
 struct ManifestLookup {
   const NodeContext& node;
@@ -374,11 +383,13 @@ Result<VersionedManifest> Catalog::RegisterDatabase(const DatabaseRecord& record
   bool is_cancelled = false;
   ObjectStore& home = node_.stores.GetStore(manifest.home_region);
   bool may_exist = false;
+  bool is_first_database = false;
   auto result = RetryUntilDeadline(
       context.deadline, ErrorCode::kUnavailable, [&]() -> Result<VersionedManifest> {
         ASSIGN_OR_RETURN(const VersionedManifest tombstone,
                          ReserveName(record, manifest.home_region, context));
         is_cancelled = tombstone.manifest.revision != record.tombstone_revision;
+        is_first_database = tombstone.manifest.database_id == DatabaseId();
         // Ends the retries.
         if (is_cancelled) return MakeNameInUseError(name);
         VersionedManifest created{manifest, tombstone.etag};
@@ -398,9 +409,11 @@ Result<VersionedManifest> Catalog::RegisterDatabase(const DatabaseRecord& record
         ErrorCode::kUnavailable,
         "the creation of database {} was cancelled by a timeout or a concurrent creation", name);
   }
+  if (result && is_first_database) StartCreationMarker(node_, home, record);
   if (!may_exist) return result;
   auto stored = ReadManifest(home, name, context);
   if (stored && stored->manifest.database_id == manifest.database_id) {
+    if (is_first_database) StartCreationMarker(node_, home, record);
     // The stored manifest may already show later commits, or a deletion.
     return VersionedManifest{manifest};
   }

@@ -3,6 +3,7 @@
 #include "base/envelope.h"
 #include "base/identifiers.h"
 #include "runtime/runtime.h"
+#include "storage/database_record.h"
 #include "store/partitioned_keys.h"
 
 namespace wakedb {
@@ -60,7 +61,8 @@ Status CheckHomeManifest(const RegionalStores& stores, const std::string& name,
                          const StoreContext& context) {
   // A tombstone is stored before the entry, and no manifest is ever deleted (G3).
   if (stored.etag.empty()) return MakeMissingManifestError(name);
-  if (!stored.manifest.IsPlaceholder()) return {};
+  if (!stored.manifest.IsPlaceholder())
+    return CheckCreationIsUnfinished(*entry.home, name, stored, context);
   ASSIGN_OR_RETURN(const CatalogEntry later_entry, ReadCatalogEntry(stores, name, context));
   if (later_entry.etag == entry.etag) return MakeMissingManifestError(name);
   return MakeError(ErrorCode::kPreconditionFailed, "database {} has changed its bucket", name);

@@ -26,8 +26,9 @@ Result<std::optional<std::string>> ReadCatalogRegion(const RegionalStores& store
 Result<CatalogEntry> ReadCatalogEntry(const RegionalStores& stores, const std::string& name,
                                       const StoreContext& context);
 
-// N6, for a manifest that was read from `entry.home` after `entry`. Fails with kCorrupt if it is
-// missing or a placeholder, or with kPreconditionFailed if the entry must be read again.
+// N6 and N7, for a manifest that was read from `entry.home` after `entry`. Fails with kCorrupt if
+// it is missing or a tombstone in place of a lost one, or with kPreconditionFailed if the entry
+// must be read again.
 Status CheckHomeManifest(const RegionalStores& stores, const std::string& name,
                          const CatalogEntry& entry, const VersionedManifest& stored,
                          const StoreContext& context);

@@ -95,20 +95,15 @@ Status AddFinalUsage(const NodeContext& node, const std::string& name,
   ASSIGN_OR_RETURN(std::optional<Manifest> tombstone, FindTombstone(node.stores, name, context));
   if (tombstone && tombstone->database_id != last_manifest.database_id) tombstone.reset();
   const Manifest& manifest = tombstone ? *tombstone : last_manifest;
-  const WallTime now = node.clock.GetCurrentTime();
-  const uint32_t month_index = GetMonthIndex(now);
-  const std::string suffix = fmt::format("{}.{}.{}", month_index, manifest.database_id.ToString(),
-                                         GenerateUniqueId().ToString());
-  const FinalUsage addition{manifest.database_id,
-                            manifest.primary_region,
-                            manifest.policy.labels,
-                            tombstone ? tombstone->GetDeletionTime() : now,
-                            usage,
-                            {{month_index, {}}}};
-  RETURN_IF_ERROR(node.stores.default_store->PutObject(
-      MakePartitionedKey(MakeNamePath(kFinalUsageRoot, name, suffix)),
-      ShareBytes(EncodeObject(addition)), {}, context));
-  return {};
+  const uint32_t month_index = GetMonthIndex(addition.time);
+  const std::string suffix =
+      fmt::format("{}.{}.{}", month_index, manifest.database_id.ToString(), addition.id.ToString());
+  const FinalUsage stored{
+      manifest.database_id,   manifest.primary_region,
+      manifest.policy.labels, tombstone ? tombstone->GetDeletionTime() : addition.time,
+      addition.usage,         {{month_index, {}}}};
+  return PutImmutableObject(*node.stores.default_store, MakeNamePath(kFinalUsageRoot, name, suffix),
+                            EncodeObject(stored), context);
 }
 
 Result<FinalUsageListing> ListFinalUsage(const RegionalStores& stores, uint32_t month_index,

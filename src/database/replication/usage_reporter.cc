@@ -70,11 +70,13 @@ Status UsageReporter::AttemptReport(Report& report) {
   }
   if (!is_live) return AddFinalUsage(node_, name, report.last_manifest, addition, context);
   Manifest& manifest = stored->manifest;
-  if (manifest.owner) return send_to_owner_(name, manifest, usage, context.deadline);
-  SetTotalUsage(node_, manifest.usage + usage, manifest);
-  RETURN_IF_ERROR(
-      SwapManifest(node_.stores.GetStore(manifest.home_region), name, *stored, context));
-  return {};
+  if (manifest.owner) return send_to_owner_(name, manifest, addition.usage, context.deadline);
+  SetTotalUsage(node_, manifest.usage + addition.usage, manifest);
+  auto swapped = SwapManifest(node_.stores.GetStore(manifest.home_region), name, *stored, context,
+                              addition.id);
+  if (swapped) return {};
+  if (swapped.HasError(ErrorCode::kOutcomeUnknown)) report.swapped_revision = manifest.revision;
+  return MakeError(ErrorCode::kUnavailable, "{}", swapped.error().message);
 }
 
 }  // namespace wakedb
