@@ -185,6 +185,15 @@ Status StreamObjects::CreateTrimMark(const TrimMark& mark, const StoreContext& c
   return {};
 }
 
+Result<bool> StreamObjects::IsListed(const StoreContext& context) const {
+  for (const std::string_view prefix : {kTrimMarkPrefix, kStreamMarkerPrefix}) {
+    const std::string key = MakePartitionedKey(std::string(prefix) + stream_id_.ToString());
+    ASSIGN_OR_RETURN(const auto object, ReadObject(key, context));
+    if (object) return true;
+  }
+  return false;
+}
+
 Result<TrimMark> StreamObjects::ReadTrimMark(const StoreContext& context, std::string* etag) const {
   const std::string key = MakeTrimMarkKey(stream_id_);
   ASSIGN_OR_RETURN(const auto object, ReadObject(key, context));

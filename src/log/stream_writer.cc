@@ -307,6 +307,7 @@ class PipelinedWriter final : public StreamWriter,
       if (other_content) {
         // Damaged bytes may be a seal's, and this slot can never be confirmed in either case.
         if (other_content->has_value()) return HandleSeal(slot);
+        if (!ConfirmStreamIsListed(first_attempt_time)) continue;
         GetMetrics().segment_bytes.Increment(bytes->size());
         return ConfirmSlot(slot, first_attempt_time, wall_time);
       }
@@ -390,12 +391,30 @@ class PipelinedWriter final : public StreamWriter,
     const Result<SlotContent> content = objects_.ReadSlot(slot, {deadline, StorePriority::kCommit});
     if (!content) return;
     if (content->kind == SlotKind::kEmpty) {
+      if (!ConfirmStreamIsListed(start_time)) return;
       const std::lock_guard lock(mutex_);
       pipeline_.SetRoundTripTime(GetTime() - start_time);
       ExtendLeaseLocked(start_time, wall_time);
     } else if (content->kind != SlotKind::kSegment) {
       HandleSeal(slot);
     }
+  }
+
+  // C6: a purge cannot seal a stream that has lost its trim mark and its marker. So the first
+  // requests after a gap in the lease count only if one of those still exists.
+  bool ConfirmStreamIsListed(TimePoint start_time) {
+    if (start_time <= std::max(proof_time_.load(), listed_time_.load()) + options_.lease_duration)
+      return true;
+    const TimePoint now = GetTime();
+    const Result<bool> is_listed = objects_.IsListed({now + kStoreTimeout, StorePriority::kCommit});
+    if (!is_listed) {
+      WaitForStop(GetTime() + AddJitter(kFailedSlotRetryDelay));
+    } else if (*is_listed) {
+      listed_time_ = now;
+    } else if (StopStream()) {
+      spdlog::error("stream_lost stream={}", GetId().ToString());
+    }
+    return is_listed.value_or(false);
   }
 
   void RunTrimLoop() {
@@ -468,6 +487,7 @@ class PipelinedWriter final : public StreamWriter,
   std::atomic<SlotNumber> stored_mark_ = SlotNumber();
   std::atomic<bool> stopped_ = false;
   std::atomic<TimePoint> proof_time_ = TimePoint::min();
+  std::atomic<TimePoint> listed_time_ = GetTime();
   std::atomic<TimePoint> lease_expiry_ = TimePoint::min();
   std::atomic<WallTime> lease_wall_expiry_ = WallTime::min();
 };

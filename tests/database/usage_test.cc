@@ -166,6 +166,8 @@ TEST(Usage, ReadThatIsRepeatedAfterAPartitionCountsOnce) {
       ASSERT_OK(cluster.ExecuteSql("eu-0", {kCountItems}));
       SleepFor(1s);
       cluster.GetSimulation().SetLinkBlocked(source_id, destination_id, true);
+      // A read is repeated only if no byte arrives after it was sent.
+      SleepFor(200ms);
       TaskGroup reads;
       for (int index = 0; index < 100; ++index)
         reads.SpawnTask([&] { EXPECT_OK(cluster.ExecuteSql("eu-0", {kCountItems})); });
