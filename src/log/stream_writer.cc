@@ -301,13 +301,17 @@ class PipelinedWriter final : public StreamWriter,
   void WriteSlot(SlotNumber slot, const SharedBytes& bytes, StoreContext context) {
     const TimePoint first_attempt_time = GetTime();
     const WallTime wall_time = GetWallTime();
+    auto listing_check = StartListingCheck(first_attempt_time);
     while (!stopped_) {
       context.deadline = GetTime() + kStoreTimeout;
       const auto other_content = objects_.CreateSlot(slot, bytes, context);
       if (other_content) {
         // Damaged bytes may be a seal's, and this slot can never be confirmed in either case.
         if (other_content->has_value()) return HandleSeal(slot);
-        if (!ConfirmStreamIsListed(first_attempt_time)) continue;
+        while (listing_check && !*listing_check->WaitForValue()) {
+          if (WaitForStop(GetTime() + AddJitter(kFailedSlotRetryDelay))) return;
+          listing_check = StartListingCheck(GetTime());
+        }
         GetMetrics().segment_bytes.Increment(bytes->size());
         return ConfirmSlot(slot, first_attempt_time, wall_time);
       }
@@ -388,10 +392,11 @@ class PipelinedWriter final : public StreamWriter,
 
   void ProbeSlot(SlotNumber slot, TimePoint start_time, WallTime wall_time) {
     const TimePoint deadline = start_time + std::max(options_.lease_duration, kMinProbeTimeout);
+    const auto listing_check = StartListingCheck(start_time);
     const Result<SlotContent> content = objects_.ReadSlot(slot, {deadline, StorePriority::kCommit});
     if (!content) return;
     if (content->kind == SlotKind::kEmpty) {
-      if (!ConfirmStreamIsListed(start_time)) return;
+      if (listing_check && !*listing_check->WaitForValue()) return;
       const std::lock_guard lock(mutex_);
       pipeline_.SetRoundTripTime(GetTime() - start_time);
       ExtendLeaseLocked(start_time, wall_time);
@@ -400,21 +405,23 @@ class PipelinedWriter final : public StreamWriter,
     }
   }
 
-  // C6: a purge cannot seal a stream that has lost its trim mark and its marker. So the first
-  // requests after a gap in the lease count only if one of those still exists.
-  bool ConfirmStreamIsListed(TimePoint start_time) {
-    if (start_time <= std::max(proof_time_.load(), listed_time_.load()) + options_.lease_duration)
-      return true;
-    const TimePoint now = GetTime();
-    const Result<bool> is_listed = objects_.IsListed({now + kStoreTimeout, StorePriority::kCommit});
-    if (!is_listed) {
-      WaitForStop(GetTime() + AddJitter(kFailedSlotRetryDelay));
-    } else if (*is_listed) {
-      listed_time_ = now;
-    } else if (StopStream()) {
-      spdlog::error("stream_lost stream={}", GetId().ToString());
-    }
-    return is_listed.value_or(false);
+  // C6: a purge cannot seal a stream that has lost its trim mark and its marker. So a request that
+  // starts without a lease counts only once a concurrent GET has found one of them. Returns null if
+  // none is needed, and otherwise a future that is true if it has. Requests share one per lease.
+  std::shared_ptr<Future<bool>> StartListingCheck(TimePoint start_time) {
+    if (start_time <= std::max(lease_expiry_.load(), creation_time_ + options_.lease_duration))
+      return nullptr;
+    const std::lock_guard lock(mutex_);
+    if (start_time <= listing_check_time_ + options_.lease_duration) return listing_check_;
+    listing_check_time_ = start_time;
+    listing_check_ = std::make_shared<Future<bool>>();
+    SpawnFiber([this, self = shared_from_this(), check = listing_check_] {
+      const auto is_listed = objects_.IsListed({GetTime() + kStoreTimeout, StorePriority::kCommit});
+      if (is_listed && !*is_listed && StopStream())
+        spdlog::error("stream_lost stream={}", GetId().ToString());
+      check->SetValue(is_listed.value_or(false));
+    });
+    return listing_check_;
   }
 
   void RunTrimLoop() {
@@ -487,7 +494,10 @@ class PipelinedWriter final : public StreamWriter,
   std::atomic<SlotNumber> stored_mark_ = SlotNumber();
   std::atomic<bool> stopped_ = false;
   std::atomic<TimePoint> proof_time_ = TimePoint::min();
-  std::atomic<TimePoint> listed_time_ = GetTime();
+  const TimePoint creation_time_ = GetTime();
+  // Both need `mutex_`.
+  std::shared_ptr<Future<bool>> listing_check_;
+  TimePoint listing_check_time_ = creation_time_;
   std::atomic<TimePoint> lease_expiry_ = TimePoint::min();
   std::atomic<WallTime> lease_wall_expiry_ = WallTime::min();
 };
