@@ -287,7 +287,8 @@ class HeartbeatMembership final : public Membership {
   }
 
   // `peer` has found this incarnation in its own store, which may be a copy of this cluster's. An
-  // outage of the peer's bucket must not isolate it, so only an answer of that bucket refuses it.
+  // outage of another bucket must not isolate its nodes, so only an answer of that bucket refuses
+  // one. Without its own bucket, this node could serve no new peer anyway.
   Status CheckConnection(const NodeInfo& peer) {
     const auto is_member = [&] {
       const auto lock = view_.Lock();
@@ -296,7 +297,12 @@ class HeartbeatMembership final : public Membership {
     if (is_member()) return {};
     const Status status =
         reader_.ReadSharedHeartbeat(peer.region, peer.id, GetTime() + kPeerCheckTimeout);
-    if (is_member() || (!status && !status.HasError(ErrorCode::kNotFound))) return {};
+    if (is_member()) return {};
+    if (!status && !status.HasError(ErrorCode::kNotFound)) {
+      if (&stores_.GetStore(peer.region) != &stores_.GetStore(local_node_->region)) return {};
+      return MakeError(ErrorCode::kUnavailable, "node {} has not read the heartbeat of node {}: {}",
+                       local_node_->id, peer.id, status.error().message);
+    }
     return MakeError(ErrorCode::kPermissionDenied,
                      "the store of node {} has no current heartbeat of the process at {}: it has "
                      "another store or region_store, or a newer process uses node id {}",
