@@ -1,6 +1,7 @@
 #include "storage/restore_history.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/compression.h"
 #include "base/envelope.h"
@@ -20,6 +21,7 @@ constexpr ObjectFormat kRecordsFormat = {"WKHR", 1};
 constexpr uint64_t kSkipRadix = 4;
 constexpr size_t kPartConcurrency = 16;
 constexpr size_t kMinTransferBytes = 128 * kKiB;
+constexpr size_t kMaxUnlinkedBaseBytes = 256 * kKiB;
 
 std::string EncodeRecordsSection(std::span<const RecordRef> records) {
   return EncodeEnvelope(kRecordsFormat, CompressBytes(SerializeRecords(records)));
@@ -43,6 +45,43 @@ bool IsSkipTarget(uint64_t sequence, uint64_t newest_sequence) {
   uint64_t stride = kSkipRadix;
   while (stride <= sequence && sequence % stride == 0) stride *= kSkipRadix;
   return sequence / stride == newest_sequence / stride;
+}
+
+// Returns the snapshot that the entry after the index of `layer` starts from, or nothing if the
+// layer has no readable entry. Only the envelope's checksum shows where that section ends.
+Result<std::optional<StoredSnapshot>> ReadUnlinkedBase(ObjectStore& store, const LayerInfo& layer,
+                                                       const StoreContext& context) {
+  const std::string key = MakeLayerKey(layer.id);
+  // From the layer's last byte, because a range must start within the object.
+  const Result<StoredObject> object =
+      store.GetObject(key, ByteRange{layer.size_bytes - 1, kMaxUnlinkedBaseBytes}, context);
+  if (!object && IsRetryable(object.error().code)) return std::unexpected(object.error());
+  if (!object || object->bytes.empty()) return std::nullopt;
+  const std::string_view entry = std::string_view(object->bytes).substr(1);
+  for (size_t size = entry.find(kRecordsFormat.magic); size != entry.npos;
+       size = entry.find(kRecordsFormat.magic, size + 1)) {
+    if (auto base =
+            DecodeCompressedSection<StoredSnapshot>(kBaseFormat, entry.substr(0, size), key))
+      return *std::move(base);
+  }
+  return std::nullopt;
+}
+
+// For a snapshot without a link to any entry before `link`, as release 0.2.0 wrote every fourth
+// one. Moves it back to the start of the newest earlier entry that one of its layers holds.
+Status MoveToUnlinkedBase(ObjectStore& store, const HistoryLink& link, const StoreContext& context,
+                          StoredSnapshot& snapshot) {
+  for (const LayerInfo& layer : snapshot.layers | std::views::reverse) {
+    if (layer.id.database_id != link.object_id.database_id || layer.lsn >= link.end_lsn) continue;
+    ASSIGN_OR_RETURN(std::optional<StoredSnapshot> base, ReadUnlinkedBase(store, layer, context));
+    if (!base || base->lineage.version >= link.base_version) continue;
+    if (const StorageId storage_id = snapshot.lineage.storage_id;
+        base->lineage.storage_id != storage_id)
+      RenameSnapshotObjects(storage_id, *base);
+    snapshot = *std::move(base);
+    break;
+  }
+  return {};
 }
 
 }  // namespace
@@ -134,7 +173,12 @@ Result<std::optional<HistoryLink>> BypassHistoryEntry(ObjectStore& store, const 
   RETURN_IF_ERROR(SeekHistory(store, is_after_entry, min_version, context, cursor));
   snapshot = std::move(cursor.snapshot);
   std::vector<HistoryLink>& links = snapshot.lineage.history;
-  std::erase_if(links, [&](const HistoryLink& other) { return other.sequence >= link.sequence; });
+  const auto is_not_earlier = [&](const HistoryLink& other) {
+    return other.sequence >= link.sequence;
+  };
+  if (link.sequence > 1 && std::ranges::all_of(links, is_not_earlier))
+    RETURN_IF_ERROR(MoveToUnlinkedBase(store, link, context, snapshot));
+  std::erase_if(links, is_not_earlier);
   if (links.empty() || links.back().base_version < min_version) return std::nullopt;
   return links.back();
 }

@@ -42,7 +42,8 @@ Status SeekHistory(ObjectStore& store, const IsAfterTarget& is_after_target, uin
                    const StoreContext& context, HistoryCursor& cursor);
 
 // For an unreadable entry: moves `snapshot` back to the end of `link`, and leaves only its links to
-// earlier entries. Returns the newest of those, unless it is below `min_version`.
+// earlier entries. Without such a link, it moves further back to the start of an entry in one of
+// its layers. Returns the newest of those links, unless it is below `min_version`.
 Result<std::optional<HistoryLink>> BypassHistoryEntry(ObjectStore& store, const HistoryLink& link,
                                                       uint64_t min_version,
                                                       const StoreContext& context,
