@@ -49,7 +49,32 @@ The peers are the third. Each answer to a membership probe carries its sender's 
   would then include the mistake that it was meant to undo.
 - The node stays ready. It can still forward, and a rollout that waits for readiness could otherwise never start the second node that would outvote a slow store.
 
-What remains: a lead within the limit, a fast store (commit times follow it, so that slow nodes cannot shorten retention), and a fast majority.
+What remained: a lead within the limit ([since corrected](#a-majority-dates-commits)), a fast store (commit times follow it, so that slow nodes cannot shorten retention), and a fast majority.
+
+## A majority dates commits
+
+The argument that a lead within `max_clock_lead` has no reference clock was wrong. The peers' clocks, which only decided whether to refuse, are known to within a round trip, against the store's 2 s.
+Each answer to a probe gives an interval for its sender's clock. A commit's time is now limited to the range that the intervals of a majority of all nodes allow, counting this node as a dissenter.
+
+- A right clock lies within that range, so it is never changed, and one wrong peer cannot move it. With fewer than three nodes there is no majority.
+- A bound that the store's interval contradicts is ignored, so a majority that is hours ahead does not drag a right node along.
+- It also corrects a slow node, whose commits had the store's lower bound, up to 2 s early ([R9](bugs/R9-slow-node-dates-commits-early.md)).
+- Replacing the clock by the median was rejected: that is an upper bound, so every commit would be dated up to a round trip late, and across regions that is 100 ms.
+- Waiting out the uncertainty before each acknowledgement would add `max_clock_lead` to every commit.
+
+With the owner 1.5 s or 0.3 s ahead, or 0.3 s or 60 s behind, and three kinds of rounding, 78 of 120 simulated forks at a timestamp were wrong before, and none after. The cost is three more atomic loads per commit.
+It has one new error: after a pause of under `max_clock_lead` that only the monotonic clock has missed, the peers seem behind, and commits are dated that much early until the next probes.
+
+## Without leases
+
+`trust_leases = false` makes a node treat each request as sent infinitely late. F7 then demands a store request after its arrival on every path, so it needed no new rule or model.
+
+| Four clients, profile `standard`, one run on a busy machine | Warm read p50 | p99 |
+|---|---|---|
+| Default | 2.6 ms | 19 ms |
+| `trust_leases = false` | 35.0 ms | 86 ms |
+
+Bounded reads also leave the replicas of an awake database. So it is off by default, and [known-22](bugs/known-22-frozen-monotonic-clock.md) stays open for the default.
 
 ## The sender's time
 
@@ -64,7 +89,7 @@ So the sender's time is simply a third clock by which the proof must hold. That 
 | When does the new proof start? | At once, with one GET in flight per stream | Waiting for the periodic probe takes up to 400 ms, during which an interactive transaction holds its write lock. 100 concurrent readers with a fast clock cause fewer than 10 GETs. |
 | An owner whose clock is always behind its replica's | It answers an earlier probe once a renewal has followed that one's arrival. | Excluding every subscription would leave the replica without a proof for good. |
 | A replica that is cut off | It waits for its next sweep. | Forwarding fails, and each retry arrives anew, so the wrong clock would cost the answer. |
-| The snapshot age of an open transaction | Ignores the sender's time | A fast client would get 400. |
+| The snapshot age of an open transaction | Ignored the sender's time, until [R8](bugs/R8-hidden-pause-ages-no-snapshot.md) | A fast client would get 400. |
 | Where the time travels | In the query, the probe and a header | In the peer frame it would reach the handlers only through every signature. |
 
 Forks, exports and other control calls need no time: they read the manifest first, so they reach a deposed owner only if its takeover had not finished when they began.

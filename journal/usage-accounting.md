@@ -35,6 +35,31 @@ Replicas report at most once, because undercharging is the smaller harm.
 
 `db top` samples the nodes' memory twice. Subtracting two listings would take 800,000 GETs and be minutes late.
 
+## Reports of a closed replica
+
+[fleet-503](bugs/fleet-503-replica-usage-is-lost.md): the one attempt at closing failed in just the cases that close replicas.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| The database has an owner | A control request, which the primary accepts only before its release reads the totals | A swap of the manifest: the owner's next absolute total would overwrite it. Handing the usage to the next replica: there may be none. |
+| The database is deleted | An object per report, which the month's listing adds | A swap of the tombstone cancels a concurrent creation (G5). The final usage is rewritten without a condition by every listing. Collecting the usage before the tombstone would make a deletion wait for every region. |
+| A swap has an unknown outcome | Read the manifest. The report's nonce means done, the same revision means repeat, and the next revision means start again. Only a later one is ambiguous. | Giving up, as at first: in the simulation, an outage of PUTs that outlasted `request_timeout` then lost the whole report, although no PUT had landed. |
+
+## Repeated reads
+
+[record-502](bugs/record-502-repeated-read-is-billed-twice.md): the sender cannot know whether an unanswered read ran, or will.
+
+| Option | Result |
+|---|---|
+| Do not count a repetition | Never twice, but 0 of 100 if the first attempts are lost with their connection, where the old code was right |
+| Do not count a read whose connection has closed | The requests arrive before the close, and a lost response is not visible at all. |
+| The receiving node counts | Exact, but every node would need a meter and reports for each database that it forwards to. |
+| A table of random request ids | At 50,000 forwarded reads a second, 8 MB forget 40% of them within 10 s (calculated). |
+| **Consecutive numbers for each pair of processes, and a bitmap** | One bit per read. 64 KiB remember 262,144 reads of one sender. |
+
+A number below the window counts, because without a fault only a long read is that late. Nodes share no bitmap, so a repetition on another node does not count, which errs in the tenant's favour.
+The transport had to say whether a call was answered: `kUnavailable` covers a refusal by the handler, an unsent request and an unanswered one.
+
 ## Logs
 
 The receiving node writes the slow-query line, as only it sees routing and retries. A first query from another region

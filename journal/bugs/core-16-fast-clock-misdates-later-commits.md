@@ -17,4 +17,8 @@ more than 30 s in the future, which missed a smaller lead and every request afte
 
 **Tests.** `ClockTest` in `tests/database`, the simulation's `wall_clock_jump`, and `fast-clock-commits-nothing.slow.js` and `fast-clock-gives-no-early-state.slow.js` in `tests/regressions/restore`.
 
-**Cost and limits.** A lead within `max_clock_lead`, a fast store and a fast majority of nodes still misdate commits.
+**Second fix.** With three or more nodes, [a majority of the clocks dates each commit](../clocks.md#a-majority-dates-commits), which corrects a lead within `max_clock_lead`.
+`ClockTest.MajorityOfNodesDatesTheCommitsOfAWrongClock` and `OneWrongPeerDoesNotMisdateCommits` show it.
+
+**Limits.** With one or two nodes, a lead within the store's rounding cannot be told from a right clock, or from a slow peer. A fast majority looks like a slow minority.
+A fast store could be outvoted, but retention ends by the earlier of the store's and a node's clock, so commits must not be dated before the store's time while all nodes may be slow. Those two runs look the same to every node.

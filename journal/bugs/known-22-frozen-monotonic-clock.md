@@ -14,3 +14,6 @@
 machine never paused, and in the other it paused, was taken over, and resumed with the read first in its input. Memory, clocks and input are
 equal, so the node acts alike in both. It is right in the second only if it also waits for the store or another node in the first, which
 would give every linearizable read a store request, and end reads with a bound on replicas. `tests/regressions/open/known-22-both-clocks-frozen.js` shows it.
+
+**A way without leases.** `trust_leases = false` [proves each read by a store request](../clocks.md#without-leases). `HiddenPause.PrimaryThatTrustsNoLeaseServesNoStaleRead` covers awake databases and retained claims, and `ReplicaThatTrustsNoLeaseServesNoStaleRead` replicas.
+As the default it failed by measurement: a warm read took 35.0 ms instead of 2.6 ms. The open script therefore still fails with the default settings.

@@ -11,3 +11,10 @@ If the heartbeat cannot be read within 750 ms, the peer is accepted, so that an 
 **Tests.** The two `ops-02` scripts in `tests/regressions`.
 
 **Cost.** One GET per node when a peer starts.
+
+**Second attempt.** Refusing every peer whose heartbeat cannot be read keeps the copy out. But a node that restarted while it could not reach another region's bucket then refused that region's healthy nodes:
+20 of 20 writes across the regions got 503, against none. It was kept only for peers of the node's own bucket, without which it serves nothing anyway. That closes the case for clusters with one bucket, and within each region.
+Accepting the peer without adding it to the view was rejected, because its forwarded writes and deletions would still run on the original.
+
+`store/node-of-copied-bucket-cannot-join-during-outage.slow.js` shows the fix, and `open/ops-02-node-of-copied-remote-bucket-joins.js` the rest.
+A start on a copy while the original is down cannot be refused: it has the same objects and settings as a start after a deliberate move of the bucket, or on a restored one.

@@ -17,7 +17,9 @@
   If 0.2.0 releases a pin, the copy keeps the layers until the fork is retired. A purge by 0.2.0 or a delayed PUT can leave an empty marker forever.
 - **Rejected:** Finding the forks by their records takes 400,000 GETs per purge or collection of one database, and 1.6e11 per pass if each of 400,000 databases has garbage.
   Using the revocation time without a marker would keep a cancelled import's layers for as long as its name is deleted daily.
-- **Still open:** Forks and deletions by earlier releases have no second object, so only the first fix applies to them. The loss of both objects is not covered either.
-  A collector that adds the copies would race with the release of the pin, and the late copy would keep a purged source's layers.
-- **Tests:** The four scripts `ops-53`, `Purge.FailsAfterTheCollectorHasFoundTheMissingPinOfAForkOrItsAncestor` and `Purge.KeepsARestorableForkOfAReusedNameWhileOneOfItsObjectsIsMissing`.
+- **Third fix:** The collector and `verify` store a missing copy. The race with the pin's release, for which this had been rejected, is G4's own: store the copy, then read the manifest, and delete the copy if the version is no longer retained.
+  A copy that a crash leaves is like one that 0.2.0 left, which is already collected. It costs two GETs and a PUT, once per fork. A lost copy of a newer fork is replaced too, so two losses must now fall between two visits.
+- **Still open:** A loss before the first visit, because the fork is then found only by reading every record. The loss of both objects between two visits, as for any number of copies.
+  A deletion by 0.2.0 gets no marker. That would cost a GET for each visit of every deleted database, for a case that ends one retention period after the last node of 0.2.0.
+- **Tests:** The four scripts `ops-53`, `Purge.KeepsAForkThatLostItsPinAfterTheCollectorHasStoredItsCopy`, `Purge.FailsAfterTheCollectorHasFoundTheMissingPinOfAForkOrItsAncestor` and `Purge.KeepsARestorableForkOfAReusedNameWhileOneOfItsObjectsIsMissing`.
   `open/ops-53-previous-release-fork-loses-pin.js` is expected to fail.

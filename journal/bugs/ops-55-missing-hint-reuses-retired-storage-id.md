@@ -22,12 +22,14 @@
 - **Third fix:** A creator's delayed or duplicated first tombstone still looked like an unfinished creation. From format level 3, its create-only PUT stores a placeholder, which it then replaces by CAS.
   Every PUT that can land on a missing key now falls under N6, and no clock is involved.
 - **Cost of the third fix:** One more serial PUT in a creation whose name has no object in its bucket.
-- **Still open:** Each case needs the loss of the manifest while a PUT is in flight.
-  - Duplicates of both PUTs arrive in order. They restore the exact state of a crashed creation, so detection needs a second object that records each finished creation. That format was not added.
-  - MinIO accepts `If-Match` on a missing key, so one late PUT suffices there.
-  - Between M3 and M4, a duplicate of the target's placeholder repeats M3, without the target's later commits.
-  - Nodes of 0.2.0 have none of these checks.
-
-  `open/ops-55-two-duplicates-replace-lost-manifest.js` shows the first, and is expected to fail. The others follow from the code.
+- **Fourth fix:** Duplicates of both PUTs restore the exact state of a crashed creation, so a second object now records each finished one (N7). The marker names the tombstone's revision, which never repeats. This also covers one late PUT on MinIO, which accepts `If-Match` on a missing key.
+  - A marker per name was rejected: after a lost hint, a later creation that crashes in that bucket would leave the name `CORRUPT` for good.
+  - A flag in the catalog entry would take a PUT across regions, and its new ETag would restart concurrent lookups and relocations.
+  - A reader that finds the marker reads the manifest again, because the creation may have finished in between.
+- **Cost of the fourth fix:** One PUT in the background and one permanent empty object for a name's first database in a bucket, from format level 5. One GET for each read of a tombstone that names no database and is no placeholder, which only an unfinished creation leaves.
+- **Still open:** Each case needs the loss of the manifest while a duplicate is in flight. `open/ops-55-duplicates-replace-manifest-without-marker.js` shows the first, and the others follow from the code.
+  - The creator crashed before its marker, or ran below level 5.
+  - On MinIO, a duplicate of an earlier database's tombstone. A marker for it would cost a GET for each request to a deleted name.
+  - Between M3 and M4, a duplicate of the target's placeholder repeats M3. A marker would be stored at the same time as M4, which ends this case anyway.
 - **Tests:** The scripts `ops-55` in `quick` and `slow`, `LostManifest.*`, `Relocation.ReplacedTombstoneDoesNotRepeatACancelledStorageId`, `LocationHint.Replacement*` and `LocationHint.LowerRevisionDoesNotPurgeADeletedForkWithItsSource`.
   `specs/lost_manifest.pml` checks the rules.

@@ -10,5 +10,9 @@
   Each stream now has an empty marker, which the purge also lists. It is stored after the trim mark, so a crash in between blocks no purge.
 - **Its cost:** One serial PUT and one permanent object per stream: per start or rotation, and per wake with `stream_per_database`.
   The lost mark of any former stream now blocks the purge of a damaged manifest, as a damaged mark does (ops-46).
-- **Still open:** A paused owner whose stream has lost both objects can still be missed. So could an owner of release 0.2.0, which stored no marker and no longer runs beside this release.
-- **Tests:** The three scripts `ops-70`.
+- **Third fix:** No purge can find a stream that has lost both objects, because the store then equals one that never had it. The writer can: it has been without a lease if a purge took it for down.
+  A slot or probe that starts without a lease now counts only once a GET has found the mark or the marker. If both are missing, the stream stops and logs `stream_lost`.
+  The first version sent that GET after the request. On a store that takes 3 s per request, reads then took 6.4 s and failed `SlowStore`'s limit of two requests. It now runs beside the request.
+- **Its cost:** At most one GET per lease duration while a stream has no lease, and none otherwise. The other databases of such a stream get `CORRUPT` until the mark is put back, as they would after a crash.
+- **Still open:** A pause that the owner's clocks miss, and a second process with the same node id while the first keeps its lease. Each also needs the loss of both objects and a damaged manifest.
+- **Tests:** The four scripts `ops-70`.

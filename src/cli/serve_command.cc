@@ -77,7 +77,6 @@ Status ServeUntilSignal(const ServeConfig& config, const BucketConfig& buckets) 
     exit_status->SetValue({});
   });
   SpawnFiber([exit_status, stores, &config] {
-    if (config.store_check_interval == Duration::zero()) return;
     Error defect =
         WaitForStoreDefect(stores.GetStore(config.node.region), config.store_check_interval);
     spdlog::error("store_refused error={:?}", defect.message);

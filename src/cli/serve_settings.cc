@@ -75,7 +75,7 @@ std::vector<Setting> BindServeSettings(ServeConfig& config) {
 
   add_settings("Object store", {
     BindSetting("store_max_concurrency", scheduler.max_concurrency, "Requests in flight per bucket, for reads and for writes."),
-    BindSetting("store_check_interval", config.store_check_interval, "How often a node repeats the check of its bucket's conditional writes and reads. It drains and exits after a defect. 0s turns that off."),
+    BindSetting("store_check_interval", config.store_check_interval, "How often a node repeats the check of its bucket's conditional writes and reads. It drains and exits after a defect."),
     BindSetting("store_max_connections", config.store_max_connections, "Open connections to all buckets, except those of commits and heartbeats."),
     BindSetting("store_max_queue_length", scheduler.max_queue_length, "Queued requests per bucket and priority. At least 2048."),
     BindSetting("hedge_requests", scheduler.hedge_requests, "Send a slow store request again."),

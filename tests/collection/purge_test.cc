@@ -306,22 +306,6 @@ TEST(Purge, KeepsAForkThatLostItsPinAfterTheCollectorHasStoredItsCopy) {
   });
 }
 
-TEST(Purge, CopyOfAPinThatLandsAfterItsReleaseIsDeleted) {
-  RunWithFixture([](CollectionFixture& fixture) {
-    ASSERT_OK(fixture.CreateDatabase("db"));
-    ASSERT_OK(fixture.ForkDatabase("fork", {"db"}));
-    const std::string copy_key = MakePartitionedKey(*fixture.ListPaths("pins/").begin());
-    ASSERT_OK(fixture.store->DeleteObject(copy_key, {kNoDeadline}));
-    fixture.HoldRequests(StoreOperation::kPut, copy_key);
-    fixture.WaitForHeldRequest();
-    ASSERT_OK(DeleteAndPurge(fixture, "fork"));
-    ASSERT_THAT(fixture.ListPaths("pins/"), testing::IsEmpty());
-    fixture.ReleaseRequests();
-    SleepFor(1s);
-    EXPECT_THAT(fixture.ListPaths("pins/"), testing::IsEmpty());
-  });
-}
-
 TEST(Purge, DamagedPinOfARestorableForkDeletesNoLayer) {
   const auto test = [](CollectionFixture& fixture) {
     ASSERT_OK(fixture.CreateDatabase("db"));

@@ -3,7 +3,6 @@ import { registerScripts } from "./support/runner.js";
 // Whether these open bugs show depends on timing or on the machine.
 const intermittentBugIds = [
   "R5",
-  "cache-503",
   "cache-505",
   "cache-506",
   "cache-507",
@@ -14,7 +13,6 @@ const intermittentBugIds = [
   "core-506",
   "core-507",
   "fleet-502",
-  "fleet-503",
   "fleet-504",
   "fleet-506",
   "fleet-508",
@@ -22,7 +20,6 @@ const intermittentBugIds = [
   "fleet-518",
   "lead-510",
   "ops-112",
-  "record-502",
   "sql-122",
   "txn-511",
   "user-505",
@@ -51,7 +48,6 @@ const longestScripts = [
   "open/fleet-502-job-stays-in-cut-off-region.js",
   "open/fleet-513-store-denial-cancels-expiry.js",
   "open/fleet-504-one-cut-off-node-stops-all-expiry.js",
-  "open/fleet-503-replica-usage-is-lost.js",
   "open/backup-505-fork-of-relocated-fork-blocks-purge-forever.js",
   "open/fleet-501-evacuation-job-fails-for-cut-off-region.js",
 ];

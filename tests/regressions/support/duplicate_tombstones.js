@@ -1,11 +1,11 @@
 // Shared by the scripts in which duplicates of a creator's tombstone PUTs arrive after the loss of the manifest.
 import { buffer } from "node:stream/consumers";
-import { IS_CONTROL, reportVerdict, sendRequest } from "./harness.js";
+import { IS_CONTROL, reportVerdict, sendRequest, waitUntil } from "./harness.js";
 import { ManualCluster } from "./ops_cluster.js";
 import { createItemDatabase } from "./purge_support.js";
 
 /** Repeats the first `putCount` PUTs of the manifest's key. The name must stay in use, and restoring the manifest must repair it. */
-export async function checkDuplicateTombstones(putCount) {
+export async function checkDuplicateTombstones(putCount, { losesMarker = false } = {}) {
   const cluster = await ManualCluster.start();
   const node = await cluster.addNode("us-1", "us", { usesProxy: true });
   const storedPuts = [];
@@ -23,7 +23,14 @@ export async function checkDuplicateTombstones(putCount) {
     return "reset";
   };
   await createItemDatabase(cluster, node, "shop");
+  await waitUntil(
+    async () => (await cluster.listKeys("us", /\/created\//)).length > 0,
+    60000,
+    "the creation marker is stored",
+  );
   await cluster.stopNode(node);
+  for (const markerKey of losesMarker ? await cluster.listKeys("us", /\/created\//) : [])
+    await sendRequest(cluster.buildObjectUrl("us", markerKey), { method: "DELETE" });
 
   const [key] = await cluster.listKeys("us", /manifests\/shop$/);
   const manifestUrl = cluster.buildObjectUrl("us", key);

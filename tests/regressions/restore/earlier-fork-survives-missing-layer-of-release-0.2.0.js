@@ -1,5 +1,6 @@
-// Release 0.2.0 writes four layers, and the newest is lost. The state after the first flush cannot be forked, although its layer is intact.
+// Release 0.2.0 writes four layers, and the newest is lost. The state after the first flush must still be forked, because its layer is intact.
 // CONTROL=1 writes them with the current release.
+// Bug id: ops-03.
 import { IS_CONTROL, reportVerdict, sendRequest } from "../support/harness.js";
 import { loadFixture } from "../support/old_data.js";
 import { ManualCluster } from "../support/ops_cluster.js";
