@@ -35,7 +35,7 @@ Result<bool> MayMatchSelector(const RegionalStores& stores, const DatabaseSelect
   // I4: the name was reused.
   ASSIGN_OR_RETURN(const auto archived,
                    ListFinalUsage(stores, /*month_index=*/0, name, "", name, MakeRequestContext()));
-  for (const DatabaseStatus& status : archived) {
+  for (const DatabaseStatus& status : archived.databases) {
     if (status.token.database_id == target.database_id)
       return selector.Matches(name, status.primary_region, status.policy.labels);
   }
