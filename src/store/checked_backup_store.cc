@@ -64,10 +64,10 @@ class CheckedBackupStore final : public ObjectStore {
 
  private:
   Status CheckBucket(bool& is_unsuitable) {
-    Status status = ReserveBackupBucket(*store_, {GetTime() + kCheckTimeout});
-    is_unsuitable = status.HasError(ErrorCode::kInvalidArgument);
-    RETURN_IF_ERROR(status);
-    status = CheckConditionalWrites(*store_, GetTime() + kCheckTimeout);
+    const Result<UniqueId> bucket_id = ReserveBackupBucket(*store_, {GetTime() + kCheckTimeout});
+    is_unsuitable = bucket_id.HasError(ErrorCode::kInvalidArgument);
+    RETURN_IF_ERROR(bucket_id);
+    Status status = CheckConditionalWrites(*store_, GetTime() + kCheckTimeout);
     is_unsuitable = status.HasError(ErrorCode::kPreconditionFailed);
     return status;
   }

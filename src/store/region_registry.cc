@@ -184,16 +184,16 @@ Result<UniqueId> ReadClusterId(ObjectStore& store, const StoreContext& context) 
   return identity->default_bucket_id;
 }
 
-Status ReserveBackupBucket(ObjectStore& backup_store, const StoreContext& context) {
+Result<UniqueId> ReserveBackupBucket(ObjectStore& backup_store, const StoreContext& context) {
   auto identity = ReadObject<BucketIdentity>(backup_store, kBucketIdentityKey, context);
   if (identity.HasError(ErrorCode::kNotFound)) {
     RETURN_IF_ERROR(CreateObject(backup_store, kBucketIdentityKey,
                                  EncodeObject(BucketIdentity{GenerateUniqueId()}), context));
     identity = ReadObject<BucketIdentity>(backup_store, kBucketIdentityKey, context);
   }
-  if (ReportDamage(identity)) return {};
+  if (ReportDamage(identity)) return UniqueId();
   RETURN_IF_ERROR(identity);
-  if (identity->default_bucket_id == UniqueId()) return {};
+  if (identity->default_bucket_id == UniqueId()) return identity->bucket_id;
   return MakeError(ErrorCode::kInvalidArgument,
                    "object {} shows that a cluster uses this bucket as its store or region_store: "
                    "use another bucket or prefix",

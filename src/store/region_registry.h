@@ -51,7 +51,8 @@ class RegionRegistry {
 Result<UniqueId> ReadClusterId(ObjectStore& store, const StoreContext& context);
 
 // Gives `backup_store` an identity without a default bucket, which no registry accepts. Fails with
-// kInvalidArgument if a cluster keeps its databases in that bucket.
-Status ReserveBackupBucket(ObjectStore& backup_store, const StoreContext& context);
+// kInvalidArgument if a cluster keeps its databases in that bucket. Returns the bucket's id, or
+// zero if its identity is damaged.
+Result<UniqueId> ReserveBackupBucket(ObjectStore& backup_store, const StoreContext& context);
 
 }  // namespace wakedb

@@ -82,6 +82,7 @@ class BackupFixture : public CollectionFixture {
   int CountBackupChunks(DatabaseId database_id) {
     int count = 0;
     for (const std::string& path : ListBackupPaths("backup-logs/")) {
+      if (path.ends_with("-receipt")) continue;
       const std::vector<std::string> components = absl::StrSplit(path, '/');
       const StreamId log_id = *StreamId::ParseHex(components[1]);
       const SlotNumber slot = std::stoull(components[2]);

@@ -22,8 +22,8 @@ std::vector<std::string> ListLogKeys(BackupFixture& fixture) {
   std::vector<std::string> keys;
   for (const std::string& path : fixture.ListBackupPaths(std::string(kBackupLogPrefix))) {
     const std::vector<std::string> components = absl::StrSplit(path, '/');
-    keys.push_back(
-        MakeBackupSegmentKey(*StreamId::ParseHex(components[1]), std::stoull(components[2])));
+    const SlotNumber slot = std::stoull(components[2]) + (path.ends_with("-receipt") ? 1 : 0);
+    keys.push_back(MakeBackupSegmentKey(*StreamId::ParseHex(components[1]), slot));
   }
   return keys;
 }
@@ -114,8 +114,8 @@ TEST(BackupLog, StatusOmitsACommitUntilItsReceiptIsStored) {
     ASSERT_OK(CreateEmptyDatabase(fixture, "db"));
     const StoredCommit first = StoreCommit(fixture, "db");
     const std::string slot = first.receipt_key.substr(first.receipt_key.rfind('/') + 1);
-    const auto release =
-        HoldPuts(fixture.backup_bucket, std::to_string(std::stoull(slot) + kSlotsPerSegment));
+    const auto release = HoldPuts(fixture.backup_bucket,
+                                  fmt::format("{}-receipt", std::stoull(slot) + kSlotsPerSegment));
     const CommitToken token = StoreCommit(fixture, "db").token;
     EXPECT_EQ(fixture.InspectDatabase("db").backup->token, first.token);
     release->SetValue(true);

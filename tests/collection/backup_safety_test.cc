@@ -106,6 +106,116 @@ TEST(BackupDeletion, IsRefusedIfTheReplacementIsOlderOrDeleted) {
   });
 }
 
+TEST(BackupDeletion, HasAnUnknownOutcomeAfterItsMarkAndIsFinishedByARepetition) {
+  RunWithBackups(MakeQuietOptions(), [](BackupFixture& fixture) {
+    ASSERT_OK_AND_ASSIGN(const CommitToken token, CreateInRegion(fixture, "db", {}));
+    ASSERT_OK(fixture.DeleteDatabase("db"));
+    SleepFor(20s);
+    fixture.backup_bucket.SetInterceptor(
+        [](const InterceptedRequest& request, RequestBehavior& behavior) {
+          if (request.operation == StoreOperation::kList)
+            behavior.fault = StoreFault::kInternalError;
+        });
+    const BackupDeletion deletion{"db", token.database_id};
+    EXPECT_ERROR(DeleteBackup(fixture, deletion), ErrorCode::kOutcomeUnknown);
+    fixture.backup_bucket.SetInterceptor(nullptr);
+    SleepFor(20s);
+    ASSERT_NE(fixture.ListBackupPaths("layers/"), PathSet());
+    EXPECT_ERROR(DeleteBackup(fixture, {"other", token.database_id}), ErrorCode::kNotFound);
+    EXPECT_OK(DeleteBackup(fixture, deletion));
+    EXPECT_EQ(fixture.ListBackupPaths("layers/"), PathSet());
+    EXPECT_EQ(fixture.CountBackupChunks(token.database_id), 0);
+    EXPECT_ERROR(DeleteBackup(fixture, deletion), ErrorCode::kNotFound);
+  });
+}
+
+TEST(BackupTimestamp, FailsWhileTheBackupLacksAnEarlierCommit) {
+  enum class Variant : uint8_t { kLive, kDeleted, kLost };
+  for (const Variant variant : {Variant::kLive, Variant::kDeleted, Variant::kLost}) {
+    RunWithBackups(MakeTwoRegionOptions(), [&](BackupFixture& fixture) {
+      ASSERT_OK_AND_ASSIGN(const CommitToken first, CreateInRegion(fixture, "db", {"eu"}));
+      const WallTime first_time = GetWallTime();
+      const auto release = HoldPuts(fixture.backup_bucket, "/layers/");
+      SleepFor(1s);
+      ASSERT_OK_AND_ASSIGN(
+          const CommitToken bulk,
+          fixture.ExecuteSql(
+              "db", "INSERT INTO items SELECT randomblob(1000) FROM generate_series(1, 500)"));
+      // Only this commit shows the gap to a cluster without the original.
+      if (variant == Variant::kLost) {
+        ASSERT_OK(fixture.ExecuteSql("db", kInsertItem));
+      }
+      SleepFor(kMaxLag);
+      const BackupSelection selection{"db", first.database_id, GetWallTime()};
+      if (variant == Variant::kDeleted) {
+        ASSERT_OK(fixture.DeleteDatabase("db"));
+      }
+      if (variant == Variant::kLost) LoseRegion(fixture, "eu");
+      EXPECT_ERROR(fixture.RestoreBackup("copy", selection), ErrorCode::kUnavailable,
+                   "a timestamp up to");
+      EXPECT_EQ(fixture.FindLastCommit("db").value(), first);
+      if (variant == Variant::kLost) return;
+
+      ASSERT_OK_AND_ASSIGN(const auto earlier,
+                           fixture.RestoreBackup("earlier", {"db", {}, first_time}));
+      EXPECT_EQ(earlier.restored_commit->token, first);
+      release->SetValue(true);
+      ASSERT_OK_AND_ASSIGN(const auto status, fixture.RestoreBackup("copy", selection));
+      EXPECT_EQ(status.restored_commit->token, bulk);
+    });
+  }
+}
+
+TEST(BackupTimestamp, WaitsForTheCommitsOfTheLastInterval) {
+  RunWithBackups(MakeQuietOptions(), [](BackupFixture& fixture) {
+    ASSERT_OK(CreateInRegion(fixture, "db", {}));
+    for (int index = 0; index < 4; ++index) {
+      ASSERT_OK_AND_ASSIGN(const CommitToken token, fixture.ExecuteSql("db", kInsertItem));
+      ASSERT_OK_AND_ASSIGN(const auto status, fixture.RestoreBackup(fmt::format("copy-{}", index),
+                                                                    {"db", {}, GetWallTime()}));
+      EXPECT_EQ(status.restored_commit->token, token);
+    }
+  });
+}
+
+TEST(BackupScan, CopiesSleepingDatabasesToAnEmptiedBackupStore) {
+  TestClusterOptions options = MakeQuietOptions();
+  options.database.backup.scan_interval = options.database.collection.stream_pass_interval = 5s;
+  RunWithBackups(options, [](BackupFixture& fixture) {
+    ASSERT_OK_AND_ASSIGN(const CommitToken token, CreateInRegion(fixture, "db", {}));
+    ASSERT_OK(fixture.SleepDatabase("db"));
+    for (int count = 0; count < 2; ++count) {
+      SleepFor(1min);
+      ASSERT_OK_AND_ASSIGN(const ObjectListing listing,
+                           fixture.backup_store->ListObjects("", "", 1000, {kNoDeadline}));
+      for (const ObjectInfo& object : listing.objects)
+        ASSERT_OK(fixture.backup_store->DeleteObject(object.key, {kNoDeadline}));
+      SleepFor(30s);
+      EXPECT_EQ(fixture.InspectDatabase("db").backup->token, token);
+    }
+  });
+}
+
+TEST(BackupCollection, ContinuesAfterTheLossOfARegionAndItsBucket) {
+  TestClusterOptions options = MakeCollectingOptions();
+  options.regions = {"us", "eu"};
+  RunWithBackups(options, [](BackupFixture& fixture) {
+    constexpr int kDatabaseCount = 16;
+    std::vector<DatabaseId> database_ids;
+    for (int index = 0; index < kDatabaseCount; ++index) {
+      ASSERT_OK_AND_ASSIGN(const auto token,
+                           CreateInRegion(fixture, std::to_string(index), {"eu"}));
+      database_ids.push_back(token.database_id);
+    }
+    for (int index = 0; index < kDatabaseCount; ++index)
+      ASSERT_OK(fixture.DeleteDatabase(std::to_string(index)));
+    SleepFor(kMaxLag);
+    LoseRegion(fixture, "eu");
+    WaitForCollection();
+    for (const DatabaseId id : database_ids) EXPECT_FALSE(ReadRecord(fixture, id).IsActive());
+  });
+}
+
 TEST(BackupCluster, AnotherClustersBackupIsNeitherPreferredNorErased) {
   RunWithBackups(MakeQuietOptions(), [](BackupFixture& fixture) {
     TestClusterOptions options = MakeQuietOptions();

@@ -208,10 +208,13 @@ class ClusterAdministration final : public Administration {
 
   Result<bool> DeleteBackup(const BackupDeletion& deletion) override {
     ASSIGN_OR_RETURN(ObjectStore* const store, GetBackupStore());
-    RETURN_IF_ERROR(CheckBackupDeletion(context_.node, context_.catalog, deletion));
+    ASSIGN_OR_RETURN(StoredBackup stored,
+                     CheckBackupDeletion(context_.node, context_.catalog, deletion));
     if (deletion.is_dry_run) return true;
     RETURN_IF_ERROR(CheckNotCancelled(context_.conditions.stop_token));
-    return EraseBackup(*store, deletion.database_id, /*is_purge=*/false, MakeStepContext());
+    Result<bool> is_erased = EraseBackup(*store, std::move(stored), MakeStepContext());
+    if (!is_erased) is_erased.error().code = ErrorCode::kOutcomeUnknown;
+    return is_erased;
   }
 
   Result<Job> StartJob(const FleetJobRequest& request) override {

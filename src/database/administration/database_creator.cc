@@ -15,6 +15,7 @@
 #include "database/purge/import_markers.h"
 #include "database/revocation_clock.h"
 #include "database/stored_schema.h"
+#include "runtime/backoff.h"
 #include "storage/database_file.h"
 #include "storage/pack/wake_packs.h"
 
@@ -50,6 +51,43 @@ Status CheckBackupSelection(const AdministrationContext& context, const BackupSe
       ErrorCode::kInvalidArgument,
       "the backup of the name {} {} that of an earlier database: select it by its id {}", name,
       last_id ? "is" : "may be", backup.database_id.ToString());
+}
+
+// Returns a manifest with the commits that the original of `backup` has now, if it is available.
+Result<std::optional<Manifest>> FlushOriginal(const AdministrationContext& context,
+                                              const BackupRecord& backup, TimePoint deadline) {
+  ASSIGN_OR_RETURN(std::optional<Manifest> manifest,
+                   FindAvailableManifest(context.node, context.catalog, backup));
+  if (!manifest || manifest->is_tombstone || !manifest->owner) return manifest;
+  Result<VersionedManifest> flushed = context.control.FlushDatabase(backup.name, deadline);
+  // Damage is a reason for a restore.
+  if (flushed.HasError(ErrorCode::kCorrupt)) return manifest;
+  if (flushed ? flushed->manifest.database_id != backup.database_id
+              : flushed.HasError(ErrorCode::kNotFound))
+    return FindAvailableManifest(context.node, context.catalog, backup);
+  RETURN_IF_ERROR(flushed);
+  return std::move(flushed->manifest);
+}
+
+// Waits until the backup has the commits up to the timestamp of `selection`. Sets `original` if
+// that needs its manifest.
+Result<BackupPoint> SelectBackupPoint(const AdministrationContext& context,
+                                      const BackupSelection& selection,
+                                      std::optional<Manifest>& original) {
+  const TimePoint deadline = MakeDeadline();
+  for (Backoff backoff(1s, 250ms);;) {
+    ASSIGN_OR_RETURN(BackupPoint backup, FindBackupPoint(context.node, selection, MakeDeadline()));
+    RETURN_IF_ERROR(CheckBackupSelection(context, selection, backup.record));
+    if (!backup.MayEndBeforeTimestamp()) return backup;
+    if (!original || original->database_id != backup.record.database_id) {
+      ASSIGN_OR_RETURN(original, FlushOriginal(context, backup.record, deadline));
+    }
+    const Status checked = CheckTimestampIsCovered(context.node, backup, original);
+    if (checked) return backup;
+    if (!original || context.conditions.stop_token.stop_requested() ||
+        !backoff.WaitBeforeRetry(deadline))
+      return std::unexpected(checked.error());
+  }
 }
 
 }  // namespace
@@ -159,8 +197,8 @@ Result<DatabaseStatus> DatabaseCreator::RestoreBackup(const std::string& name,
                      "the name {} may be in use, so restore under another: {}", name,
                      existing.error().message);
   }
-  ASSIGN_OR_RETURN(BackupPoint backup, FindBackupPoint(node, selection, MakeDeadline()));
-  RETURN_IF_ERROR(CheckBackupSelection(context_, selection, backup.record));
+  std::optional<Manifest> original;
+  ASSIGN_OR_RETURN(BackupPoint backup, SelectBackupPoint(context_, selection, original));
   // Like an undeleted database, it takes the original's place.
   Manifest source = backup.record.manifest;
   source.is_tombstone = true;
@@ -189,8 +227,10 @@ Result<DatabaseStatus> DatabaseCreator::RestoreBackup(const std::string& name,
                                      MakeStepContext()));
   RETURN_IF_ERROR(PinBackupSnapshot(*node.options.backup.store, backup.record, pinned, database_id,
                                     MakeStepContext()));
+  const bool has_unread_records = backup.reader.has_value();
   ASSIGN_OR_RETURN(manifest.snapshot, BuildRestoredSnapshot(node, home, database_id, backup,
                                                             context_.conditions.stop_token));
+  if (has_unread_records) RETURN_IF_ERROR(CheckTimestampIsCovered(node, backup, original));
   RETURN_IF_ERROR(
       RecordReplacement(node, backup.record, {name, database_id, backup.GetCommit().lsn}));
   RETURN_IF_ERROR(CheckNotCancelled(context_.conditions.stop_token));

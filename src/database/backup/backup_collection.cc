@@ -165,6 +165,18 @@ Status VisitLog(const CollectionContext& context, const std::string& component,
   return CollectBackupLog(context, log_id, segments);
 }
 
+// For a record that is marked as erased.
+Result<bool> EraseBackupContent(ObjectStore& store, StoredBackup& stored,
+                                const StoreContext& context) {
+  RETURN_IF_ERROR(EraseBackupTail(store, stored, context));
+  // P5: a copy may have landed since the previous pass.
+  if (const StorageId storage_id = stored.record.retired_storage_id; storage_id != StorageId()) {
+    const auto is_garbage = [](const LayerId&) { return true; };
+    RETURN_IF_ERROR(DeleteUnpinnedLayers(store, storage_id, is_garbage, context));
+  }
+  return FinishBackupErasure(store, stored, context);
+}
+
 }  // namespace
 
 Result<bool> FinishBackupErasure(ObjectStore& store, StoredBackup& stored,
@@ -192,22 +204,29 @@ Result<bool> FinishBackupErasure(ObjectStore& store, StoredBackup& stored,
   return stored.record.erased_storage_ids.empty();
 }
 
-Result<bool> EraseBackup(ObjectStore& store, DatabaseId database_id, bool is_purge,
-                         const StoreContext& context) {
-  ASSIGN_OR_RETURN(StoredBackup stored, ReadBackup(store, database_id, context));
-  const auto mark_erased = [&](BackupRecord& record) {
-    record.MarkErased();
-    record.is_purged |= is_purge;
+Result<bool> EraseBackup(ObjectStore& store, StoredBackup stored, const StoreContext& context) {
+  const auto mark_erased = [storage_id = stored.record.storage_id](BackupRecord& record) {
+    if (record.storage_id == storage_id) record.MarkErased();
     return Status();
   };
   RETURN_IF_ERROR(UpdateBackup(store, stored, mark_erased, context));
-  RETURN_IF_ERROR(EraseBackupTail(store, stored, context));
-  // P5: a copy may have landed since the previous pass.
-  if (const StorageId storage_id = stored.record.retired_storage_id; storage_id != StorageId()) {
-    const auto is_garbage = [](const LayerId&) { return true; };
-    RETURN_IF_ERROR(DeleteUnpinnedLayers(store, storage_id, is_garbage, context));
-  }
-  return FinishBackupErasure(store, stored, context);
+  // A new backup shows that the database has returned, and needs its log records.
+  if (stored.record.IsActive()) return FinishBackupErasure(store, stored, context);
+  return EraseBackupContent(store, stored, context);
+}
+
+Result<bool> PurgeBackup(const NodeContext& node, DatabaseId database_id,
+                         const StoreContext& context) {
+  if (!node.options.backup.store) return true;
+  ObjectStore& store = *node.options.backup.store;
+  ASSIGN_OR_RETURN(StoredBackup stored, ReadBackup(store, database_id, context));
+  const auto mark_purged = [](BackupRecord& record) {
+    record.MarkErased();
+    record.is_purged = true;
+    return Status();
+  };
+  RETURN_IF_ERROR(UpdateBackup(store, stored, mark_purged, context));
+  return EraseBackupContent(store, stored, context);
 }
 
 void StartBackupCollection(const NodeContext& node, BackupUpdater& updater,

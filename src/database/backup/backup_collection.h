@@ -11,16 +11,13 @@ namespace wakedb {
 Result<bool> FinishBackupErasure(ObjectStore& store, StoredBackup& stored,
                                  const StoreContext& context);
 
-// Erases a backup with its log records. Returns false while a restore or the backup of a fork pins
-// one of its layers. With `is_purge`, the database can never be live again, and gets no other (B7).
-Result<bool> EraseBackup(ObjectStore& store, DatabaseId database_id, bool is_purge,
-                         const StoreContext& context);
+// Erases the backup that `stored` has or had, with its log records. Returns false while a restore
+// or the backup of a fork pins one of its layers. After any error, the backup may be erased.
+Result<bool> EraseBackup(ObjectStore& store, StoredBackup stored, const StoreContext& context);
 
-inline Result<bool> PurgeBackup(const NodeContext& node, DatabaseId database_id,
-                                const StoreContext& context) {
-  if (!node.options.backup.store) return true;
-  return EraseBackup(*node.options.backup.store, database_id, /*is_purge=*/true, context);
-}
+// The same for a database that can never be live again, and gets no other backup (B7).
+Result<bool> PurgeBackup(const NodeContext& node, DatabaseId database_id,
+                         const StoreContext& context);
 
 // `node` and `updater` must live as long as the process. It calls `request_update` for a database
 // whose backup has no snapshot.

@@ -16,6 +16,8 @@ constexpr size_t kListPageSize = 1000;
 constexpr size_t kFirstReadBytes = 16 * kKiB;
 // It replaces a damaged segment whose bytes must be erased, and is read as a damaged one too.
 constexpr std::string_view kDamageMarker = "erased damaged segment";
+// Release 0.4.0 ignores a key that is no number. It would delete a receipt as an unneeded segment.
+constexpr std::string_view kReceiptSuffix = "-receipt";
 
 std::string MakeLogPrefix(StreamId log_id) {
   return AddPartitionPrefix(log_id.low % kPartitionCount,
@@ -25,12 +27,11 @@ std::string MakeLogPrefix(StreamId log_id) {
 // Adds the segment that the object `key` belongs to, unless that is the last of `segments`. Returns
 // false if `key` has no slot.
 bool AppendSegment(StreamId log_id, std::string_view key, std::vector<ListedSegment>& segments) {
+  const bool is_receipt = key.ends_with(kReceiptSuffix);
+  if (is_receipt) key.remove_suffix(kReceiptSuffix.size());
   const std::optional<SlotNumber> slot = ParseDecimal<uint64_t>(key.substr(key.rfind('/') + 1));
   if (!slot) return false;
-  const bool is_receipt = *slot >= kFirstBackupSlot && *slot % kSlotsPerSegment == 1;
-  const SlotNumber segment_slot = is_receipt ? *slot - 1 : *slot;
-  if (segments.empty() || segments.back().slot != segment_slot)
-    segments.push_back({log_id, segment_slot});
+  if (segments.empty() || segments.back().slot != *slot) segments.push_back({log_id, *slot});
   segments.back().has_receipt |= is_receipt;
   return true;
 }
@@ -74,7 +75,9 @@ Status EraseSegmentChunks(ObjectStore& store, const ListedSegment& segment,
 }  // namespace
 
 std::string MakeBackupSegmentKey(StreamId log_id, SlotNumber slot) {
-  return MakeLogPrefix(log_id) + std::to_string(slot);
+  const bool is_receipt = slot >= kFirstBackupSlot && slot % kSlotsPerSegment == 1;
+  return is_receipt ? fmt::format("{}{}{}", MakeLogPrefix(log_id), slot - 1, kReceiptSuffix)
+                    : MakeLogPrefix(log_id) + std::to_string(slot);
 }
 
 std::string EncodeReceipt(StreamId log_id, SlotNumber slot, std::vector<RecordRange> stored_runs) {

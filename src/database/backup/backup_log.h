@@ -18,7 +18,8 @@ inline constexpr SlotNumber kFirstBackupSlot = 1'000'000'000'000;
 inline constexpr uint64_t kSlotsPerSegment = 2;
 inline constexpr size_t kSegmentReadConcurrency = 64;
 
-// All segments of a log are in one partition, so that one LIST finds them.
+// All segments of a log are in one partition, so that one LIST finds them. The key of a
+// receipt's slot is that of its segment with a suffix.
 std::string MakeBackupSegmentKey(StreamId log_id, SlotNumber slot);
 
 // `stored_runs` has, for each run of records in the segment at `slot`, the consecutive LSNs that

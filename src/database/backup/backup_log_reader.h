@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 
@@ -21,6 +22,11 @@ class BackupLogReader {
   Lsn GetLastReportableLsn() const { return last_reportable_lsn_; }
   bool HasRecords() const {
     return !chunks_.empty() && chunks_.front().range.first_lsn <= next_lsn_;
+  }
+  // Whether the log has a commit that the consecutive ones do not reach.
+  bool HasGap() const {
+    return std::ranges::any_of(
+        chunks_, [&](const Chunk& chunk) { return chunk.range.first_lsn > last_lsn_ + 1; });
   }
 
   // Returns the next records, and stops once they have `max_bytes`. A missing or damaged chunk ends

@@ -25,6 +25,13 @@ Status CheckLogIsRetained(ObjectStore& store, const BackupRecord& record, Lsn la
                    record.name);
 }
 
+std::unexpected<Error> MakeIncompleteError(ErrorCode code, std::string_view cause,
+                                           const BackupPoint& backup) {
+  const absl::Time last_time = absl::FromUnixMicros(backup.GetLastTime().time_since_epoch() / 1us);
+  return MakeError(code, "{} (a timestamp up to {} restores the commits before it)", cause,
+                   absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", last_time, absl::UTCTimeZone()));
+}
+
 // Adds records to `backup.point`, and removes its reader after the last one that is selected.
 Status ReadNextRecords(ObjectStore& store, size_t max_bytes, BackupPoint& backup) {
   const WallTime timestamp = backup.timestamp.value_or(WallTime::max());
@@ -33,6 +40,7 @@ Status ReadNextRecords(ObjectStore& store, size_t max_bytes, BackupPoint& backup
   for (RecordRef& record : records) {
     if (record->commit.commit_time > timestamp) {
       backup.reader.reset();
+      backup.has_later_commit = true;
       return {};
     }
     backup.point.records.push_back(std::move(record));
@@ -40,16 +48,9 @@ Status ReadNextRecords(ObjectStore& store, size_t max_bytes, BackupPoint& backup
   if (backup.reader->HasRecords()) return {};
   const Status is_complete = backup.reader->CheckIsComplete();
   backup.reader.reset();
-  // A fork's first snapshot has the commit time of its source.
-  const WallTime last_time =
-      std::max(backup.GetCommit().commit_time, backup.record.manifest.creation_time);
-  if (is_complete || timestamp <= last_time) return {};
+  if (is_complete || timestamp <= backup.GetLastTime()) return {};
   RETURN_IF_ERROR(CheckLogIsRetained(store, backup.record, backup.GetCommit().lsn));
-  return MakeError(ErrorCode::kCorrupt, "{} (a timestamp up to {} restores the commits before it)",
-                   is_complete.error().message,
-                   absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ",
-                                    absl::FromUnixMicros(last_time.time_since_epoch() / 1us),
-                                    absl::UTCTimeZone()));
+  return MakeIncompleteError(ErrorCode::kCorrupt, is_complete.error().message, backup);
 }
 
 Result<BackupPoint> ReadBackupPoint(const NodeContext& node, const BackupSelection& selection,
@@ -81,6 +82,7 @@ Result<BackupPoint> ReadBackupPoint(const NodeContext& node, const BackupSelecti
     }
     ASSIGN_OR_RETURN(found.point, std::move(point));
     found.point.base = record.TranslateSnapshot(std::move(found.point.base));
+    found.has_later_commit = true;
     return found;
   }
 
@@ -88,6 +90,7 @@ Result<BackupPoint> ReadBackupPoint(const NodeContext& node, const BackupSelecti
   ASSIGN_OR_RETURN(found.reader, BackupLogReader::OpenReader(store, record, found.GetCommit().lsn,
                                                              MakeRestoreContext));
   RETURN_IF_ERROR(CheckLogIsRetained(store, record, found.reader->GetLastLsn()));
+  found.has_gap = found.reader->HasGap();
   if (found.reader->HasRecords())
     RETURN_IF_ERROR(GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake));
   // Less than this needs no permit.
@@ -166,6 +169,28 @@ Result<BackupPoint> FindBackupPoint(const NodeContext& node, const BackupSelecti
   return RetryUntilDeadline(deadline, ErrorCode::kUnavailable, [&] {
     return ReadBackupPoint(node, selection, {.deadline = deadline, .fails_if_unreachable = true});
   });
+}
+
+Status CheckTimestampIsCovered(const NodeContext& node, const BackupPoint& backup,
+                               const std::optional<Manifest>& source) {
+  if (!backup.MayEndBeforeTimestamp()) return {};
+  // Its time is a lower bound.
+  CommitInfo last = backup.GetCommit();
+  last.lsn = backup.GetLastLsn();
+  if (source && source->snapshot.commit.lsn > last.lsn) {
+    const Result<WallTime> next_time =
+        FindNextCommitTime(node, *source, last, MakeRestoreContext());
+    if (next_time && *next_time > *backup.timestamp) return {};
+    // Without that time, the records that are still unread may prove the timestamp.
+    if (backup.reader && next_time.value_or(last.commit_time) <= last.commit_time) return {};
+  } else if (backup.reader || !(backup.has_gap || (source && source->GetLastLsn() > last.lsn))) {
+    return {};
+  }
+  return MakeIncompleteError(
+      ErrorCode::kUnavailable,
+      fmt::format("the backup of database {} lacks LSN {}, which may precede the timestamp",
+                  backup.record.name, last.lsn + 1),
+      backup);
 }
 
 Result<StoredSnapshot> BuildRestoredSnapshot(const NodeContext& node, ObjectStore& home,

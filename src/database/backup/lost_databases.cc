@@ -143,12 +143,27 @@ Status RecordReplacement(const NodeContext& node, const BackupRecord& original,
       EncodeObject(replacement), MakeBackupContext());
 }
 
-Status CheckBackupDeletion(const NodeContext& node, Catalog& catalog,
-                           const BackupDeletion& deletion) {
+Result<std::optional<Manifest>> FindAvailableManifest(const NodeContext& node, Catalog& catalog,
+                                                      const BackupRecord& record) {
+  if (record.cluster.DiffersFrom(node.options.backup.cluster)) return std::nullopt;
+  ASSIGN_OR_RETURN(const DatabaseProbe probe,
+                   ProbeDatabase(node, record.name, record.database_id, record.cluster));
+  if (probe.failed_region) return std::nullopt;
+  auto manifest = FindBackedUpManifest(node, catalog, {record.name, record.database_id}, record);
+  // The probe has not tested the bucket of a deleted database.
+  if (!manifest && !probe.is_available) return std::nullopt;
+  return manifest;
+}
+
+Result<StoredBackup> CheckBackupDeletion(const NodeContext& node, Catalog& catalog,
+                                         const BackupDeletion& deletion) {
   const std::string& name = deletion.database_name;
-  ASSIGN_OR_RETURN(
-      const StoredBackup stored,
-      FindBackup(*node.options.backup.store, {name, deletion.database_id}, MakeBackupContext()));
+  ObjectStore& store = *node.options.backup.store;
+  ASSIGN_OR_RETURN(StoredBackup stored,
+                   ReadBackup(store, deletion.database_id, MakeBackupContext()));
+  if (stored.record.name != name || stored.record.erased_storage_ids.empty()) {
+    ASSIGN_OR_RETURN(stored, FindBackup(store, {name, deletion.database_id}, MakeBackupContext()));
+  }
   const BackupRecord& record = stored.record;
   // Nothing here shows whether another cluster still runs.
   if (record.cluster.DiffersFrom(node.options.backup.cluster) &&
@@ -158,7 +173,7 @@ Status CheckBackupDeletion(const NodeContext& node, Catalog& catalog,
                      "cluster, but only if that cluster is lost",
                      name, record.cluster.store_url, record.cluster.FormatId());
   }
-  if (record.deletion_time != WallTime()) return {};
+  if (record.deletion_time != WallTime()) return stored;
   ASSIGN_OR_RETURN(const DatabaseProbe probe,
                    ProbeDatabase(node, name, record.database_id, record.cluster));
   if (!probe.failed_region) {
@@ -169,11 +184,13 @@ Status CheckBackupDeletion(const NodeContext& node, Catalog& catalog,
                        "database {} is live: set its field backup to false instead", name);
     }
     // The deletion has not reached the record yet.
-    if (manifest) return {};
+    if (manifest) return stored;
     ASSIGN_OR_RETURN(const bool is_purged, HasPurgeJob(node, record.database_id));
-    if (is_purged) return {};
+    if (is_purged) return stored;
   }
-  return deletion.is_forced ? Status() : CheckIsReplaced(node, catalog, record);
+  if (record.IsActive() && !deletion.is_forced)
+    RETURN_IF_ERROR(CheckIsReplaced(node, catalog, record));
+  return stored;
 }
 
 }  // namespace wakedb

@@ -28,9 +28,15 @@ Status ProbeDatabases(const NodeContext& node, std::vector<BackupDescription>& b
 Status RecordReplacement(const NodeContext& node, const BackupRecord& original,
                          const BackupReplacement& replacement);
 
-// Fails with kAlreadyExists if the database is live, and with kPreconditionFailed if the backup may
-// be its only copy.
-Status CheckBackupDeletion(const NodeContext& node, Catalog& catalog,
-                           const BackupDeletion& deletion);
+// Returns the live or deleted manifest of the database of `record`, or nothing if that is lost,
+// unreachable or another cluster's.
+Result<std::optional<Manifest>> FindAvailableManifest(const NodeContext& node, Catalog& catalog,
+                                                      const BackupRecord& record);
+
+// Returns the backup to erase, which is inactive if an earlier request has not finished that. Fails
+// with kAlreadyExists if the database is live, and with kPreconditionFailed if the backup may be
+// its only copy.
+Result<StoredBackup> CheckBackupDeletion(const NodeContext& node, Catalog& catalog,
+                                         const BackupDeletion& deletion);
 
 }  // namespace wakedb

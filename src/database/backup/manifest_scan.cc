@@ -14,6 +14,7 @@
 #include "runtime/backoff.h"
 #include "storage/deleted_manifest.h"
 #include "store/partitioned_keys.h"
+#include "store/region_registry.h"
 
 namespace wakedb {
 namespace {
@@ -33,6 +34,7 @@ class ManifestScan {
       // A higher level adds fields to the records.
       if (const FormatLevel level = node_.GetFormatLevel(); std::exchange(level_, level) != level)
         versions_by_prefix_.clear();
+      if (backups_.IsEnabled()) DetectEmptiedBackupStore();
       for (size_t index = 0; index < kPartitionCount && backups_.IsEnabled(); ++index) {
         for (const Status& scanned :
              {ScanPrefix(AddPartitionPrefix(index, "manifests/"), &ManifestScan::HandleManifest),
@@ -51,6 +53,16 @@ class ManifestScan {
 
   // Gets a key without the prefix. Returns false if the next pass must repeat it.
   using Handler = Result<bool> (ManifestScan::*)(const std::string&);
+
+  // A `backup_store` that was emptied or replaced gets a new id, and lacks every handled manifest.
+  void DetectEmptiedBackupStore() {
+    if (&store_ != &node_.GetLocalStore() && HasServingNode(store_)) return;
+    if (GetTime() < next_identity_read_time_) return;
+    const Result<UniqueId> id = ReserveBackupBucket(*node_.options.backup.store, MakeScanContext());
+    if (!id) return;
+    next_identity_read_time_ = GetTime() + node_.options.collection.stream_pass_interval;
+    if (std::exchange(backup_bucket_id_, *id) != *id) versions_by_prefix_.clear();
+  }
 
   bool HasServingNode(const ObjectStore& store) const {
     return std::ranges::any_of(node_.membership.ListNodes(), [&](const NodeStatus& peer) {
@@ -154,6 +166,8 @@ class ManifestScan {
   BackupService& backups_;
   // Absent for the partitions of other nodes.
   std::map<std::string, std::optional<Versions>> versions_by_prefix_;
+  UniqueId backup_bucket_id_;
+  TimePoint next_identity_read_time_ = TimePoint::min();
   FormatLevel level_ = node_.GetFormatLevel();
 };
 

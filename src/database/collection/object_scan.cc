@@ -6,8 +6,10 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "cluster/heartbeat.h"
 #include "cluster/placement.h"
 #include "runtime/runtime.h"
+#include "runtime/sync.h"
 #include "storage/database_record.h"
 #include "store/partitioned_keys.h"
 
@@ -35,13 +37,36 @@ std::vector<ObjectStore*> ListBucketsWithoutNodes(const NodeContext& node) {
   return stores;
 }
 
+// The nodes of such a bucket stay active in the membership, because no heartbeat shows their stop.
+std::vector<const ObjectStore*> ListFailedBuckets(const NodeContext& node) {
+  constexpr Duration kProbeTimeout = 5s;
+  const StoreContext context{.deadline = GetTime() + kProbeTimeout, .fails_if_unreachable = true};
+  std::map<ObjectStore*, std::string> regions_by_store;
+  for (const NodeStatus& peer : node.membership.ListNodes()) {
+    if (peer.IsServing())
+      regions_by_store[&node.stores.GetStore(peer.node->region)] = peer.node->region;
+  }
+  regions_by_store.erase(&node.GetLocalStore());
+  std::vector<const ObjectStore*> failed_stores;
+  TaskGroup probes;
+  for (const auto& [store, region] : regions_by_store) {
+    probes.SpawnTask([&, store, region] {
+      if (!store->ListObjects(MakeHeartbeatKey(region, ""), "", 1, context))
+        failed_stores.push_back(store);
+    });
+  }
+  probes.JoinAll();
+  return failed_stores;
+}
+
 Status ScanPartition(const NodeContext& node, const ObjectScan& scan, ObjectStore& store,
-                     const GroupVisitor& visit_group, size_t partition_index) {
+                     const GroupVisitor& visit_group, size_t partition_index,
+                     std::span<const ObjectStore* const> failed_stores) {
   const CollectionOptions& options = node.options.collection;
   const bool is_cluster_wide = scan.scans_backup_store || &store != &node.GetLocalStore();
   const std::string key_prefix = AddPartitionPrefix(partition_index, scan.path_prefix);
   std::string cursor;
-  while (IsScanAssignedToNode(node, key_prefix, is_cluster_wide)) {
+  while (IsScanAssignedToNode(node, key_prefix, is_cluster_wide, failed_stores)) {
     SleepFor(options.step_interval);
     ASSIGN_OR_RETURN(auto listing,
                      store.ListObjects(key_prefix, cursor, kListPageSize, MakeStepContext()));
@@ -84,11 +109,12 @@ Status VisitLateObjects(const CollectionContext& context, const std::string& com
 }
 
 bool IsScanAssignedToNode(const NodeContext& node, std::string_view key_prefix,
-                          bool is_cluster_wide) {
+                          bool is_cluster_wide, std::span<const ObjectStore* const> failed_stores) {
   std::vector<std::string> node_ids;
   for (const NodeStatus& peer : node.membership.ListNodes()) {
-    if (peer.IsServing() &&
-        (is_cluster_wide || &node.stores.GetStore(peer.node->region) == &node.GetLocalStore()))
+    const ObjectStore* const store = &node.stores.GetStore(peer.node->region);
+    if (peer.IsServing() && (is_cluster_wide || store == &node.GetLocalStore()) &&
+        std::ranges::count(failed_stores, store) == 0)
       node_ids.push_back(peer.node->id);
   }
   return !node_ids.empty() && *SelectPlacement(node_ids, key_prefix) == node.GetLocalNode().id;
@@ -103,9 +129,12 @@ void RunObjectScan(const NodeContext& node, const ObjectScan& scan) {
   // A node that restarts often must not always start with the same partition.
   const size_t first_index = GenerateRandom() % kPartitionCount;
   const auto scan_bucket = [&](ObjectStore& store, const GroupVisitor& visit_group) {
+    std::vector<const ObjectStore*> failed_stores;
+    if (scan.scans_backup_store) failed_stores = ListFailedBuckets(node);
     for (size_t offset = 0; offset < kPartitionCount; ++offset) {
-      ReportFailure(scan.path_prefix, ScanPartition(node, scan, store, visit_group,
-                                                    (first_index + offset) % kPartitionCount));
+      ReportFailure(scan.path_prefix,
+                    ScanPartition(node, scan, store, visit_group,
+                                  (first_index + offset) % kPartitionCount, failed_stores));
     }
   };
   while (true) {

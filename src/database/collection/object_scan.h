@@ -32,9 +32,11 @@ Result<UniqueId> ParsePathId(const std::string& component);
 Status VisitLateObjects(const CollectionContext& context, const std::string& component,
                         std::span<const ObjectInfo> objects);
 
-// Whether this node scans `key_prefix` in its own bucket, or else in one that all nodes share.
+// Whether this node scans `key_prefix` in its own bucket, or else in one that all nodes share. The
+// nodes of `failed_stores` get no share.
 bool IsScanAssignedToNode(const NodeContext& node, std::string_view key_prefix,
-                          bool is_cluster_wide = false);
+                          bool is_cluster_wide = false,
+                          std::span<const ObjectStore* const> failed_stores = {});
 
 // Scans the node's own bucket forever, one listing or group per step_interval. Rendezvous hashing
 // assigns each key partition to one of the nodes that share the bucket.
