@@ -1,5 +1,7 @@
 #include "sql/rebuild_guard.h"
 
+#include <absl/strings/match.h>
+
 #include "sql/tokenizer.h"
 
 namespace wakedb {
@@ -59,7 +61,7 @@ SqlResult<bool> HasParentKeysInCopy(Instance& instance, const DroppedTable& tabl
 // not show that the copy has every parent.
 SqlStatus CheckCopyMatchesChildRows(Instance& instance, const DroppedTable& table,
                                     const std::string& copy_name) {
-  // No PRAGMA shows the collation of a column.
+  // No PRAGMA shows the collation of a column. The affinity of ANY depends on STRICT.
   static constexpr char kKeysSql[] = R"sql(
       SELECT child.name, min(copy.name),
         group_concat(printf('parent."%w" = +child."%w"', copy.name, key."from"), ' AND ')
@@ -69,7 +71,7 @@ SqlStatus CheckCopyMatchesChildRows(Instance& instance, const DroppedTable& tabl
         AND key."table" = ?1 COLLATE NOCASE AND original.name = copy.name COLLATE NOCASE
         AND iif(key."to" ISNULL, original.pk = key.seq + 1, key."to" = copy.name COLLATE NOCASE)
       GROUP BY child.name, key.id
-      HAVING max(upper(original.type) != upper(copy.type)) OR EXISTS (
+      HAVING max(upper(original.type) != upper(copy.type) OR upper(copy.type) = 'ANY') OR EXISTS (
         SELECT 1 FROM main.sqlite_master
         WHERE name COLLATE NOCASE IN (?1, ?2) AND instr(upper(sql), 'COLLATE')))sql";
   // The copy may have no index yet. A join gets an automatic one.
@@ -90,6 +92,79 @@ SqlStatus CheckCopyMatchesChildRows(Instance& instance, const DroppedTable& tabl
         "column "
         "has another type or collation in its copy {1}. Keep those, or update the rows first",
         table.name, copy_name, key[0]);
+  }
+  return {};
+}
+
+struct TableNaming {
+  std::string name;
+  // Only for a rename.
+  std::optional<std::string> previous_name;
+};
+
+// Parses a CREATE TABLE or an ALTER TABLE ... RENAME TO that names no other schema than main.
+std::optional<TableNaming> ParseTableNaming(std::string_view sql) {
+  Tokenizer tokenizer(sql);
+  const Token verb = tokenizer.ReadFirstToken();
+  if ((verb != "CREATE" && verb != "ALTER") || tokenizer.ReadToken() != "TABLE") return {};
+  Token name = tokenizer.ReadToken();
+  Token next = tokenizer.ReadToken();
+  if (name == "IF" && next == "NOT" && tokenizer.ReadToken() == "EXISTS") {
+    name = tokenizer.ReadToken();
+    next = tokenizer.ReadToken();
+  }
+  if (next == ".") {
+    if (!absl::EqualsIgnoreCase(name.GetIdentifier(), "main")) return {};
+    name = tokenizer.ReadToken();
+    next = tokenizer.ReadToken();
+  }
+  if (verb == "CREATE") return TableNaming{name.GetIdentifier(), std::nullopt};
+  if (next != "RENAME" || tokenizer.ReadToken() != "TO") return {};
+  return TableNaming{tokenizer.ReadToken().GetIdentifier(), name.GetIdentifier()};
+}
+
+bool UsesLegacyAlterTable(const SessionPragmas& pragmas) {
+  return std::ranges::any_of(pragmas.GetValues(),
+                             [](const auto& value) { return value.first == "legacy_alter_table"; });
+}
+
+// Returns a row for each foreign key of another table to the copy: the child table, and the
+// condition for a complete child key.
+SqlResult<TextRows> ListKeysToCopy(Instance& instance, const std::string& copy_name) {
+  static constexpr char kSql[] = R"sql(
+      SELECT child.name, group_concat(printf('"%w" NOTNULL', key."from"), ' AND ')
+      FROM main.sqlite_master child, pragma_foreign_key_list(child.name, 'main') key
+      WHERE child.type = 'table' AND child.name != ?1 COLLATE NOCASE
+        AND key."table" = ?1 COLLATE NOCASE
+      GROUP BY child.name, key.id)sql";
+  return QueryRows(instance, kSql, {copy_name});
+}
+
+SqlResult<bool> HasSchemaObject(Instance& instance, const std::string& name) {
+  ASSIGN_OR_RETURN(const TextRows rows,
+                   QueryRows(instance,
+                             "SELECT 1 FROM main.sqlite_master WHERE name = ? COLLATE NOCASE AND "
+                             "type != 'trigger' LIMIT 1",
+                             {name}));
+  return !rows.empty();
+}
+
+SqlStatus CheckCopyHasNoChildRows(Instance& instance, const std::string& table_name) {
+  const std::string copy_name = kCopyPrefix + table_name;
+  ASSIGN_OR_RETURN(const TextRows keys, ListKeysToCopy(instance, copy_name));
+  for (const TextRow& key : keys) {
+    ASSIGN_OR_RETURN(
+        const TextRows rows,
+        QueryRows(
+            instance,
+            fmt::format("SELECT 1 FROM main.{} WHERE {} AND EXISTS (SELECT 1 FROM main.{}) LIMIT 1",
+                        QuoteIdentifier(key[0]), key[1], QuoteIdentifier(copy_name))));
+    if (rows.empty()) continue;
+    return MakeSqlError("SQLITE_CONSTRAINT",
+                        "a new table {0} would leave rows of table {2} without their parents, "
+                        "which are in {1}. Run ALTER TABLE {1} RENAME TO {0}, or first run PRAGMA "
+                        "foreign_keys = OFF on the same stream and before BEGIN",
+                        table_name, copy_name, key[0]);
   }
   return {};
 }
@@ -140,6 +215,56 @@ SqlStatus DropRebuiltTable(Instance& instance, const std::string& table_name) {
         0, fmt::format("after DROP TABLE {}, its copy {} could not be renamed: ", table, copy));
   }
   RETURN_IF_ERROR(renamed);
+  return {};
+}
+
+SqlResult<std::optional<std::string>> FindRecreatedTable(Instance& instance, std::string_view sql,
+                                                         const SessionPragmas& pragmas) {
+  // This spares most schemas the compilation of a PRAGMA for each table.
+  static constexpr char kMentionSql[] =
+      "SELECT 1 FROM main.sqlite_master WHERE instr(lower(sql), ?) LIMIT 1";
+  const std::optional<TableNaming> naming = ParseTableNaming(sql);
+  if (!naming) return std::nullopt;
+  const std::string copy_name = kCopyPrefix + naming->name;
+  const std::optional<std::string>& previous_name = naming->previous_name;
+  if (previous_name && absl::EqualsIgnoreCase(*previous_name, copy_name) &&
+      (pragmas.EnforcesForeignKeys() || !UsesLegacyAlterTable(pragmas)))
+    return std::nullopt;
+  ASSIGN_OR_RETURN(const TextRows mentions, QueryRows(instance, kMentionSql, {kCopyPrefix}));
+  if (mentions.empty()) return std::nullopt;
+  ASSIGN_OR_RETURN(const bool is_name_used, HasSchemaObject(instance, naming->name));
+  if (is_name_used) return std::nullopt;
+  if (previous_name) {
+    ASSIGN_OR_RETURN(const bool is_in_main, HasSchemaObject(instance, *previous_name));
+    if (!is_in_main) return std::nullopt;
+  }
+  ASSIGN_OR_RETURN(const TextRows keys, ListKeysToCopy(instance, copy_name));
+  if (keys.empty()) return std::nullopt;
+  return naming->name;
+}
+
+SqlStatus RestoreReferences(Instance& instance, const std::string& table_name,
+                            const SessionPragmas& pragmas) {
+  const std::string table = QuoteIdentifier(table_name);
+  const std::string copy = QuoteIdentifier(kCopyPrefix + table_name);
+  const auto rename_table = [&](const std::string& source, const std::string& target) {
+    return QueryText(instance, fmt::format("ALTER TABLE main.{} RENAME TO {}", source, target));
+  };
+  ASSIGN_OR_RETURN(const bool has_copy, HasSchemaObject(instance, kCopyPrefix + table_name));
+  if (has_copy && pragmas.EnforcesForeignKeys())
+    RETURN_IF_ERROR(CheckCopyHasNoChildRows(instance, table_name));
+  if (!has_copy)
+    RETURN_IF_ERROR(QueryText(instance, fmt::format("CREATE TABLE main.{}(id)", copy)));
+  // A legacy rename changes no view or trigger, and changes references only with foreign keys on.
+  SetHandleOption(instance, SQLITE_DBCONFIG_LEGACY_ALTER_TABLE, true);
+  SetHandleOption(instance, SQLITE_DBCONFIG_ENABLE_FKEY, true);
+  auto result = rename_table(copy, table);
+  SetHandleOption(instance, SQLITE_DBCONFIG_ENABLE_FKEY, false);
+  if (result)
+    result = has_copy ? rename_table(table, copy) : QueryText(instance, "DROP TABLE main." + table);
+  SetHandleOption(instance, SQLITE_DBCONFIG_ENABLE_FKEY, pragmas.EnforcesForeignKeys());
+  SetHandleOption(instance, SQLITE_DBCONFIG_LEGACY_ALTER_TABLE, UsesLegacyAlterTable(pragmas));
+  RETURN_IF_ERROR(result);
   return {};
 }
 

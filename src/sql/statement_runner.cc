@@ -225,7 +225,13 @@ SqlStatus StatementRunner::PrepareAndRun(StatementKind kind, StepSummary& summar
   PreparedStatement owner;
   ASSIGN_OR_RETURN(PreparedStatement* const prepared, PrepareNextStatement(kind, owner));
   if (is_describe) return WriteDescription(prepared->compiled, kind);
-  SqlStatus status = ExecuteStatement(*prepared, kind, summary);
+  std::optional<std::string> recreated_table;
+  if (IsWrite(kind)) {
+    ASSIGN_OR_RETURN(recreated_table, FindRecreatedTable(instance_, sql, connection_.pragmas));
+  }
+  const auto execute_statement = [&] { return ExecuteStatement(*prepared, kind, summary); };
+  SqlStatus status =
+      recreated_table ? RunRecreation(*recreated_table, execute_statement) : execute_statement();
   // foreign_key_check and a RIGHT JOIN to a WITHOUT ROWID table cannot scan instead.
   if (SharedState& guest = connection_.guest;
       guest.has_stale_indexes != 0 && std::exchange(guest.requires_stale_index, 0) != 0 && !status)
@@ -259,6 +265,19 @@ SqlStatus StatementRunner::RunNestedDrop(absl::FunctionRef<SqlStatus()> drop_tab
   // As in RunAlterColumn().
   connection_.guest.is_read_only = false;
   if (status && GetStep().kind == Step::Kind::kExecute) writer_.VisitColumns({});
+  return status;
+}
+
+SqlStatus StatementRunner::RunRecreation(const std::string& table_name,
+                                         absl::FunctionRef<SqlStatus()> execute_statement) {
+  has_started_statement_ = true;
+  const SqlStatus status = RunInSavepoint(connection_, [&]() -> SqlStatus {
+    RETURN_IF_ERROR(connection_.authorizer.RunTrusted(
+        [&] { return RestoreReferences(instance_, table_name, connection_.pragmas); }));
+    return execute_statement();
+  });
+  // As in RunAlterColumn().
+  connection_.guest.is_read_only = false;
   return status;
 }
 

@@ -44,6 +44,9 @@ class StatementRunner {
   SqlStatus RunAlterColumn(const AlterColumnStatement& statement);
   // Runs the statements of `drop_table` atomically, instead of the compiled DROP TABLE.
   SqlStatus RunNestedDrop(absl::FunctionRef<SqlStatus()> drop_table);
+  // Runs RestoreReferences() and `execute_statement` atomically.
+  SqlStatus RunRecreation(const std::string& table_name,
+                          absl::FunctionRef<SqlStatus()> execute_statement);
   SqlStatus EnterStatement(StatementKind kind);
   // Precedes the write `sql`, so that it maintains and enforces current indexes.
   SqlStatus RebuildIndexesForWrite(StatementKind kind, std::string_view sql);

@@ -119,6 +119,17 @@ SQL_TEST(RebuildGuardTest, KeepsAParentWhoseCopyWouldNotMatchAChildRow) {
   }
 }
 
+SQL_TEST(RebuildGuardTest, KeepsAParentWhoseStrictCopyWouldNotConvertAChildKey) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(R"(
+      CREATE TABLE parent(id ANY PRIMARY KEY); CREATE TABLE child(id REFERENCES parent);
+      CREATE TABLE __new_parent(id ANY PRIMARY KEY) STRICT;
+      INSERT INTO parent VALUES (1); INSERT INTO __new_parent VALUES (1);
+      INSERT INTO child VALUES ('1'))");
+  EXPECT_STEP_ERROR(session.RunSql("DROP TABLE parent"), "SQLITE_CONSTRAINT", "without a parent");
+}
+
 constexpr char kCopiedBlocksSql[] = R"(
     CREATE TABLE posts(id INTEGER PRIMARY KEY);
     CREATE TABLE blocks(id INTEGER PRIMARY KEY, post REFERENCES posts ON DELETE CASCADE);
@@ -143,6 +154,43 @@ SQL_TEST(RebuildGuardTest, EnforcesForeignKeysBetweenTheDropAndTheRename) {
     EXPECT_EQ(session.QueryValue(R"(SELECT "table" FROM pragma_foreign_key_list('texts'))"),
               Value("blocks"));
   }
+}
+
+SQL_TEST(RebuildGuardTest, ReferencesTheTableThatTakesTheDroppedName) {
+  for (const char* sql :
+       {R"(PRAGMA foreign_keys = OFF; PRAGMA legacy_alter_table = ON;
+           ALTER TABLE __new_blocks RENAME TO blocks)",
+        R"(PRAGMA foreign_keys = OFF; BEGIN; CREATE TABLE main."blocks"(id INTEGER PRIMARY KEY);
+           INSERT INTO blocks SELECT id FROM __new_blocks; DROP TABLE __new_blocks; COMMIT)",
+        R"(PRAGMA foreign_keys = OFF; DROP TABLE __new_blocks; PRAGMA foreign_keys = ON;
+           CREATE TABLE IF NOT EXISTS blocks(id INTEGER PRIMARY KEY);
+           INSERT INTO blocks VALUES (1), (2))",
+        R"(DELETE FROM texts; CREATE TABLE other(id INTEGER PRIMARY KEY);
+           ALTER TABLE other RENAME TO blocks;
+           INSERT INTO blocks VALUES (1), (2); INSERT INTO texts VALUES (1), (2))"}) {
+    TestDatabase database;
+    TestSession session(database);
+    session.RunScript(kCopiedBlocksSql);
+    TestSession(database).RunScript("DROP TABLE blocks");
+    TestSession(database).RunScript(sql);
+    session.RunScript("DELETE FROM blocks WHERE id = 2");
+    EXPECT_EQ(session.QueryValue("SELECT sum(block) FROM texts"), Value(1)) << sql;
+    EXPECT_EQ(session.RunSql("INSERT INTO texts VALUES (1)").error_code, "") << sql;
+  }
+}
+
+SQL_TEST(RebuildGuardTest, KeepsReferencesAndPragmasIfARecreationFails) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(fmt::format("{}; DROP TABLE blocks", kCopiedBlocksSql));
+  EXPECT_STEP_ERROR(session.RunSql("CREATE TABLE blocks(id INTEGER PRIMARY KEY)"),
+                    "SQLITE_CONSTRAINT", "without their parents");
+  session.RunScript("DELETE FROM texts");
+  EXPECT_STEP_ERROR(session.RunSql("CREATE TABLE blocks AS SELECT json('{')"), "SQLITE_ERROR");
+  EXPECT_EQ(session.QueryValue(R"(SELECT "table" FROM pragma_foreign_key_list('texts'))"),
+            Value("__new_blocks"));
+  EXPECT_EQ(session.QueryValue("PRAGMA foreign_keys"), Value(1));
+  EXPECT_EQ(session.QueryValue("PRAGMA legacy_alter_table"), Value(0));
 }
 
 SQL_TEST(RebuildGuardTest, KeepsAParentWhoseCopyCannotBeRenamed) {
