@@ -67,6 +67,7 @@ uint64_t LocalDatabase::HandleRequest(const HostRequest& request) {
     case kHostHasExceededLimit:
     case kHostLockFile:
     case kHostCommitFile:
+    case kHostRecordRootPageChange:
       return 0;
     default:
       if (request.first == kMainFile) return AccessFile(fileno(main_file_), request);
