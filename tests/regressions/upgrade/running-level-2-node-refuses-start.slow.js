@@ -30,6 +30,6 @@ reportVerdict(
   !refusal.includes("first upgrade every node to release 0.3.0") ||
     !settingRefusal.includes("max_format_level must be at least 3") ||
     String(rows[0]) !== "kept" ||
-    !returnRefusal.includes("already uses format level 4"),
+    !returnRefusal.includes("already uses format level 5"),
   `${[refusal, settingRefusal, rows[0], returnRefusal].map((text) => String(text).slice(-250)).join("; ")}`,
 );
