@@ -14,21 +14,46 @@ bool has_primary[NODE_COUNT], is_active[NODE_COUNT];
 /* The state of the stream that each node's primary uses. */
 bool is_stopped[NODE_COUNT], is_closed[NODE_COUNT], has_lease[NODE_COUNT];
 
-/* Whether the node has a trim mark, which is never deleted (G2). */
-bool has_trim_mark[NODE_COUNT];
+/* Whether the node has a trim mark, which is never deleted (G2). The store can lose it together with
+ * the stream's marker. */
+bool has_trim_mark[NODE_COUNT], has_lost_mark[NODE_COUNT];
+/* The mark was stored or found since the last gap in the node's heartbeats. */
+bool has_recent_check[NODE_COUNT];
+/* The running request started before a pause that has outlasted its lease. */
+bool is_request_expired[NODE_COUNT];
 
 active [NODE_COUNT] proctype RunNode() {
   byte seen_etag;
   atomic { !is_damaged && !is_tombstone && !is_owned -> seen_etag = etag };
   /* After a closure, the node has opened a new stream (A5). */
-  atomic { has_trim_mark[_pid] = true; has_primary[_pid] = true; is_closed[_pid] = false };
+  atomic {
+    has_trim_mark[_pid] = true; has_recent_check[_pid] = true;
+    has_primary[_pid] = true; is_closed[_pid] = false
+  };
   atomic { etag == seen_etag -> etag++; seen_etag = etag; is_owned = true; is_damaged = false };
   is_active[_pid] = true;
   do
-  /* A confirmed slot acknowledges a commit, and starts a lease (F1). */
   :: atomic {
-       !is_stopped[_pid] && !is_closed[_pid] -> assert(!is_tombstone); has_lease[_pid] = true
+       is_request_expired[_pid] = false;
+       if
+       :: has_lease[_pid] || has_recent_check[_pid] || NO_C6_LISTING_CHECK
+       :: else ->
+          has_recent_check[_pid] = has_trim_mark[_pid];
+          is_stopped[_pid] = is_stopped[_pid] || !has_trim_mark[_pid]
+       fi
+     };
+     /* A confirmed slot acknowledges a commit, and starts a lease (F1). The commit of an expired
+      * request is ordered before the purge. */
+     atomic {
+       if
+       :: !is_stopped[_pid] && !is_closed[_pid] ->
+          assert(!is_tombstone || is_request_expired[_pid]);
+          has_lease[_pid] = !is_request_expired[_pid]
+       :: true
+       fi
      }
+  :: has_recent_check[_pid] = has_recent_check[_pid] && NO_C6_CHECK_EXPIRY
+  :: atomic { has_trim_mark[_pid] -> has_trim_mark[_pid] = false; has_lost_mark[_pid] = true }
   /* A linearizable read. */
   :: atomic { !is_stopped[_pid] && has_lease[_pid] -> assert(!is_tombstone) }
   /* C3. */
@@ -64,12 +89,23 @@ active proctype PurgeDatabase() {
     :: is_stopped[node] =
            (NO_C6_CLAIMING_PRIMARY -> is_active[node] : has_primary[node]) && !NO_C6_STOP
     /* The node seems to be down, or another process has taken its id. It may only be paused. */
-    :: is_unlisted[node] = true
+    :: atomic {
+         is_unlisted[node] = true;
+         /* Assumed for a lost mark: a pause has ended the lease, and the node's clocks show the gap. */
+         if
+         :: has_lost_mark[node] ->
+            has_lease[node] = false; is_request_expired[node] = true;
+            has_recent_check[node] = has_recent_check[node] && NO_C6_CHECK_EXPIRY
+         :: else
+         fi
+       }
     fi
   };
   for (node : 0 .. NODE_COUNT - 1) {
     if
-    :: is_unlisted[node] && has_listed_mark[node] && !NO_C6_UNLISTED_STREAMS -> CloseStream(node)
+    :: is_unlisted[node] && has_listed_mark[node] && !NO_C6_UNLISTED_STREAMS ->
+       has_trim_mark[node]; /* Otherwise the purge fails. */
+       CloseStream(node)
     :: else
     fi
   };

@@ -90,6 +90,14 @@ active proctype ProbeOwner() {
   }
 }
 
+#define OWNER_SERVES(send_time) \
+  (lease_follows_read || (HAS_LEASE && ((send_time) < lease_expiry || NO_F7_OWNER)))
+#define REPLICA_SERVES(send_time) (is_fresh && \
+  ((proof_follows_read && ((send_time) < proof_expiry + BOUND || NO_F7_REPLY_EXPIRY)) || \
+   (read_arrival_time <= fresh_time + BOUND && ((send_time) <= fresh_time + BOUND || NO_F7_REPLICA))))
+/* Without trust_leases, for a read that carries no time. */
+#define ASSUMED_SEND_TIME (NO_F7_LATEST_SEND_TIME -> 0 : UNLIMITED - 1)
+
 active proctype Read() {
   atomic {
     if
@@ -99,13 +107,9 @@ active proctype Read() {
     has_read = true; read_send_time = now; read_arrival_time = clock[read_node]
   };
   if
-  :: read_node == OWNER &&
-     (lease_follows_read || (HAS_LEASE && (read_send_time < lease_expiry || NO_F7_OWNER))) ->
+  :: read_node == OWNER && (OWNER_SERVES(read_send_time) || OWNER_SERVES(ASSUMED_SEND_TIME)) ->
      assert(!must_see_write || owner_has_write) /* linearizability */
-  :: read_node == REPLICA && is_fresh &&
-     ((proof_follows_read && (read_send_time < proof_expiry + BOUND || NO_F7_REPLY_EXPIRY)) ||
-      (read_arrival_time <= fresh_time + BOUND &&
-       (read_send_time <= fresh_time + BOUND || NO_F7_REPLICA))) ->
+  :: read_node == REPLICA && (REPLICA_SERVES(read_send_time) || REPLICA_SERVES(ASSUMED_SEND_TIME)) ->
      assert(!must_see_write || replica_has_write) /* bounded-staleness */
   fi
 }
