@@ -14,5 +14,6 @@
   A slot or probe that starts without a lease now counts only once a GET has found the mark or the marker. If both are missing, the stream stops and logs `stream_lost`.
   The first version sent that GET after the request. On a store that takes 3 s per request, reads then took 6.4 s and failed `SlowStore`'s limit of two requests. It now runs beside the request.
 - **Its cost:** At most one GET per lease duration while a stream has no lease, and none otherwise. The other databases of such a stream get `CORRUPT` until the mark is put back, as they would after a crash.
-- **Still open:** A pause that the owner's clocks miss, and a second process with the same node id while the first keeps its lease. Each also needs the loss of both objects and a damaged manifest.
-- **Tests:** The four scripts `ops-70`.
+- **Correction:** That made commits depend on GETs (usage-601). The GET now follows only a gap in the node's heartbeats.
+- **Still open:** A pause that the owner's clocks miss (`open/ops-70`), and a second process with the same node id until the first has noticed that gap. Each also needs the loss of both objects and a damaged manifest.
+- **Tests:** The five scripts `ops-70`, and `specs/damaged_manifest.pml`.

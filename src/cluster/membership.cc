@@ -103,6 +103,11 @@ class HeartbeatMembership final : public Membership {
     return loads;
   }
 
+  TimePoint GetLastHeartbeatGapTime() override {
+    const TimePoint now = GetTime();
+    return now - last_write_time_.load() > GetMaxHeartbeatGap() ? now : last_gap_time_.load();
+  }
+
   PeerClocks GetPeerClocks() override { return view_.GetPeerClocks(); }
 
   void SetClockAhead(bool is_ahead) override {
@@ -263,13 +268,20 @@ class HeartbeatMembership final : public Membership {
     view_.RefreshConclusions();
   }
 
+  Duration GetMaxHeartbeatGap() const {
+    return options_.failure_timeout - options_.heartbeat_interval;
+  }
+
   void HandleLocalWrite(const Heartbeat& heartbeat) {
     const auto lock = view_.Lock();
     const Member& member = detector_.GetLocalMember();
+    if (heartbeat.sequence > member.heartbeat.sequence) {
+      last_gap_time_ = GetLastHeartbeatGapTime();
+      last_write_time_ = GetTime();
+    }
     // After such a gap the other nodes may consider this one stopped, and no longer probe it.
     if (member.heartbeat.sequence > 0 && heartbeat.sequence > member.heartbeat.sequence &&
-        !view_.GetNodes().empty() &&
-        GetTime() - member.advance_time > options_.failure_timeout - options_.heartbeat_interval) {
+        !view_.GetNodes().empty() && GetTime() - member.advance_time > GetMaxHeartbeatGap()) {
       announcement_count_ = 2;  // The write that was in flight may be the one that they last saw.
     }
     // A verdict needs the report of every node of the region, so none waits for the next probe.
@@ -376,6 +388,9 @@ class HeartbeatMembership final : public Membership {
   MemberMessenger messenger_{peers_, view_, options_};
   NodeDiscovery discovery_{stores_, view_, reader_, options_};
   std::atomic<bool> is_superseded_ = false;
+  // Of the local heartbeat. `last_gap_time_` is written first, so no reader misses a gap.
+  std::atomic<TimePoint> last_write_time_ = GetTime();
+  std::atomic<TimePoint> last_gap_time_ = TimePoint::min();
   bool is_predecessor_evicted_ = false;
   // The number of coming heartbeats to announce to all nodes.
   int announcement_count_ = 0;

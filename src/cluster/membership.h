@@ -122,6 +122,9 @@ class Membership {
   // Whether the store has shown that the node's heartbeat stopped, and no newer one is known. Such
   // a node may still answer its peers. This node learns it of itself from them.
   virtual bool HasHeartbeatStopped(std::string_view node_id) = 0;
+  // The end of the last gap in this node's own heartbeats that may have made it count as down: now
+  // during one, and TimePoint::min() if there was none. Lock-free.
+  virtual TimePoint GetLastHeartbeatGapTime() = 0;
   // Whether the other nodes of its region take its databases over: it has resigned, they agree that
   // it is unreachable, or its heartbeat has stopped while that of one of them advances. False
   // during an outage of the region's bucket.

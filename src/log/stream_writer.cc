@@ -405,23 +405,33 @@ class PipelinedWriter final : public StreamWriter,
     }
   }
 
-  // C6: a purge cannot seal a stream that has lost its trim mark and its marker. So a request that
-  // starts without a lease counts only once a concurrent GET has found one of them. Returns null if
-  // none is needed, and otherwise a future that is true if it has. Requests share one per lease.
+  // C6: a purge cannot seal a stream that has lost its trim mark and its marker, and proceeds if
+  // its node is down. So after a gap in the heartbeats, a GET must find one of them. Returns null
+  // unless the request of `start_time` has to wait for that because it has no lease, and otherwise
+  // a future that is true if the GET has. Requests share one GET per lease duration.
   std::shared_ptr<Future<bool>> StartListingCheck(TimePoint start_time) {
-    if (start_time <= std::max(lease_expiry_.load(), creation_time_ + options_.lease_duration))
-      return nullptr;
+    if (options_.get_last_heartbeat_gap_time() <= listed_time_.load()) return nullptr;
     const std::lock_guard lock(mutex_);
-    if (start_time <= listing_check_time_ + options_.lease_duration) return listing_check_;
-    listing_check_time_ = start_time;
-    listing_check_ = std::make_shared<Future<bool>>();
-    SpawnFiber([this, self = shared_from_this(), check = listing_check_] {
-      const auto is_listed = objects_.IsListed({GetTime() + kStoreTimeout, StorePriority::kCommit});
-      if (is_listed && !*is_listed && StopStream())
-        spdlog::error("stream_lost stream={}", GetId().ToString());
-      check->SetValue(is_listed.value_or(false));
-    });
-    return listing_check_;
+    if (!listing_check_ || start_time > listing_check_time_ + options_.lease_duration) {
+      listing_check_time_ = start_time;
+      listing_check_ = std::make_shared<Future<bool>>();
+      SpawnFiber([self = shared_from_this(), check = listing_check_] {
+        check->SetValue(self->CheckStreamIsListed());
+      });
+    }
+    return start_time > lease_expiry_.load() ? listing_check_ : nullptr;
+  }
+
+  bool CheckStreamIsListed() {
+    const TimePoint start_time = GetTime();
+    const auto is_listed = objects_.IsListed({start_time + kStoreTimeout, StorePriority::kCommit});
+    if (!is_listed) return false;
+    if (*is_listed) {
+      listed_time_ = std::max(listed_time_.load(), start_time);
+    } else if (StopStream()) {
+      spdlog::error("stream_lost stream={}", GetId().ToString());
+    }
+    return *is_listed;
   }
 
   void RunTrimLoop() {
@@ -494,10 +504,12 @@ class PipelinedWriter final : public StreamWriter,
   std::atomic<SlotNumber> stored_mark_ = SlotNumber();
   std::atomic<bool> stopped_ = false;
   std::atomic<TimePoint> proof_time_ = TimePoint::min();
-  const TimePoint creation_time_ = GetTime();
+  // The start of the last GET that found the trim mark or the marker. Only the system worker sets
+  // it.
+  std::atomic<TimePoint> listed_time_ = GetTime();
   // Both need `mutex_`.
   std::shared_ptr<Future<bool>> listing_check_;
-  TimePoint listing_check_time_ = creation_time_;
+  TimePoint listing_check_time_;
   std::atomic<TimePoint> lease_expiry_ = TimePoint::min();
   std::atomic<WallTime> lease_wall_expiry_ = WallTime::min();
 };

@@ -46,6 +46,8 @@ struct StreamOptions {
   // Stored in the trim mark, so that garbage collection can find the heartbeat of the writer.
   std::string writer_region;
   std::string writer_node_id;
+  // Membership::GetLastHeartbeatGapTime() of the writer's node (C6). Must not suspend.
+  std::function<TimePoint()> get_last_heartbeat_gap_time = TimePoint::min;
 };
 
 // Decides which proofs of freshness cover a request (F1, F7).

@@ -20,6 +20,7 @@ const intermittentBugIds = [
   "fleet-518",
   "lead-510",
   "ops-112",
+  "ops-70",
   "sql-122",
   "txn-511",
   "user-505",

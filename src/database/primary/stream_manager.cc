@@ -10,6 +10,9 @@ StreamOptions StreamManager::MakeStreamOptions() const {
   StreamOptions options = node_.options.stream;
   options.writer_region = node_.GetLocalNode().region;
   options.writer_node_id = node_.GetLocalNode().id;
+  options.get_last_heartbeat_gap_time = [&membership = node_.membership] {
+    return membership.GetLastHeartbeatGapTime();
+  };
   return options;
 }
 

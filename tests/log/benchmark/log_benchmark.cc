@@ -19,7 +19,7 @@ namespace {
 constexpr size_t kPayloadBytes = 1200;
 // More than fit in a segment, so that no payload repeats within one.
 constexpr size_t kPayloadCount = 1024;
-constexpr Duration kRunDuration = 3000 * StreamOptions().batch_interval;
+const Duration kRunDuration = 3000 * StreamOptions().batch_interval;
 
 struct Scenario {
   const char* profile = "standard";

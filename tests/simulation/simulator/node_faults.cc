@@ -115,6 +115,7 @@ class FaultyMembership final : public Membership {
     }
     return peers;
   }
+  TimePoint GetLastHeartbeatGapTime() override { return backend_->GetLastHeartbeatGapTime(); }
   PeerClocks GetPeerClocks() override { return backend_->GetPeerClocks(); }
   void SetClockAhead(bool is_ahead) override { backend_->SetClockAhead(is_ahead); }
   Result<NodeRef> FindNode(std::string_view region, std::string_view node_id,
