@@ -65,6 +65,8 @@ An independent tester (a model) broke the first version twice. The tables above 
 | `core-620`: on a store that takes 1 s more, 139 of 750 commits of 700 kB failed | With a latency L, each round multiplied the bulk window by 500 ms / L. | The window spans two round trips of a lease probe as well. |
 | `core-621`: after a burst, commits of 50 kB to 1 MB on 8 nodes never recovered, as on 0.4.0 | Uploads that shared the link timed out, were hedged, and were sent again: 502 MB for 24 MB. | A new slot times out no earlier than three times the slowest recent one. Every record of 32 KiB is bulk. During congestion the window's floor is 512 KiB, and slots are not hedged before their timeout. |
 
+A second tester then broke these changes in turn: see [`record-602`](bugs/record-602-slow-puts-fail-larger-commits.md) and [`record-603`](bugs/record-603-lost-put-stalls-commits.md). Each rule that took one latency for a signal had a store on which that latency meant something else.
+
 Commit p50 in ms in the model, 10 to 15 s after five times the load, on a link that is 40% used:
 
 | Nodes × commits/s × size | Longer timeouts | Also a window from 32 KiB per database | Also fewer hedges |
@@ -75,7 +77,7 @@ Commit p50 in ms in the model, 10 to 15 s after five times the load, on a link t
 So the first row misses X6 at 40%, where the backlog alone needs 6 s of the link. The test uses 30%, like the tester's script.
 A window from 32 KiB of a database's unconfirmed bytes also held its small commits behind others' large ones (p99 7,206 ms), so the size of the record decides. A floor of 512 KiB at all times reached 113 MB/s on the fast link instead of 133.
 
-With real processes on a busy machine, one run each, the tester's script now recovers 10, 20 and 35 s after the burst for commits of 50 kB, 300 kB and 1 MB. **X6 asks for 10 s.**
+With real processes on a busy machine, one run each, the tester's script now recovers 10, 20 and 35 s after the burst for commits of 50 kB, 300 kB and 1 MB. **X6 asks for 10 s,** and a later run with 1 MB had not recovered after 45 s.
 They still upload 1.5, 1.8 and 2.6 times their bytes, because the slots that start before the first late confirmation time out.
 
 ## Cost
@@ -88,7 +90,7 @@ They still upload 1.5, 1.8 and 2.6 times their bytes, because the slots that sta
 
 - Commits of 2 MB on a link of 200 MB/s reach 131 MB/s in their first 2 s, against 147, because the bulk window starts at 4 MiB.
 - A commit of 32 KiB or more can wait for its turn behind other databases' large ones.
-- After slow slots, a request that the store drops is repeated up to 10 s later, instead of 1 s.
+- After slow slots, a PUT of 32 KiB or more that the store drops is repeated up to 10 s later, instead of 1 s.
 - On a store whose PUTs always take over 200 ms, nothing is repeated, and ordinary hedges take that role.
 - In an outage of writes alone, a node now keeps its lease. So it refuses new commits when half of its window has had no confirmation for 6 s, where it relied on the lease's lapse.
 

@@ -20,8 +20,6 @@ constexpr Duration kBulkRateInterval = 500ms;
 // Many nodes can share the link, so during congestion the window falls to one segment.
 constexpr size_t kMinBulkWindowBytes = 4 * kMiB;
 constexpr size_t kMinCongestedBulkWindowBytes = 512 * kKiB;
-// Eight pages. Smaller records wait for no other upload.
-constexpr size_t kMinBulkRecordBytes = 32 * kKiB;
 
 size_t GetRecordSize(const LogRecord& record) { return sizeof(record) + record.payload.size(); }
 
@@ -113,6 +111,8 @@ SegmentBatch SegmentPipeline::StartSlot(TimePoint now) {
     }
     records.runs[entry->second].push_back(std::move(record));
   }
+  state.is_round_trip_sample =
+      attempted_bulk_bytes_ <= kMinCongestedBulkWindowBytes + state.bulk_byte_count;
   records.byte_count = state.byte_count;
   repeatable_bytes_ += records.byte_count;
 
@@ -148,9 +148,13 @@ void SegmentPipeline::LimitRepetition(TimePoint now) {
     DropOldestRepeatableSlot();
 }
 
+Duration SegmentPipeline::GetBulkRateInterval() const {
+  return kBulkRateInterval + 2 * std::max(round_trip_time_, probe_latency_);
+}
+
 void SegmentPipeline::ExpireBulkConfirmations(TimePoint now) {
   for (; !bulk_confirmations_.empty() &&
-         bulk_confirmations_.front().first < now - kBulkRateInterval - 2 * round_trip_time_;
+         bulk_confirmations_.front().first < now - GetBulkRateInterval();
        bulk_confirmations_.pop_front())
     confirmed_bulk_bytes_ -= bulk_confirmations_.front().second;
 }
@@ -163,11 +167,16 @@ void SegmentPipeline::DropOldestRepeatableSlot() {
 std::vector<Confirmation> SegmentPipeline::ConfirmSlot(SlotNumber slot, TimePoint now) {
   GetSlot(slot).is_confirmed = true;
   first_unanswered_slot_ = std::max(first_unanswered_slot_, slot + 1);
+  const Duration latency = now - GetSlot(slot).start_time;
+  if (GetSlot(slot).is_round_trip_sample || latency < round_trip_time_) round_trip_time_ = latency;
   ExpireBulkConfirmations(now);
   if (const size_t bulk_byte_count = GetSlot(slot).bulk_byte_count; bulk_byte_count > 0) {
     attempted_bulk_bytes_ -= bulk_byte_count;
-    confirmed_bulk_bytes_ += bulk_byte_count;
-    bulk_confirmations_.emplace_back(now, bulk_byte_count);
+    // Late slots shrink the window until one of them measures the round trip.
+    if (latency <= GetBulkRateInterval()) {
+      confirmed_bulk_bytes_ += bulk_byte_count;
+      bulk_confirmations_.emplace_back(now, bulk_byte_count);
+    }
   }
   unconfirmed_bytes_ -= GetSlot(slot).byte_count;
   while (GetFirstRepeatableSlot() <= slot) DropOldestRepeatableSlot();

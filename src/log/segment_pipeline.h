@@ -12,6 +12,9 @@
 
 namespace wakedb {
 
+// Eight pages. Smaller records wait for no other upload.
+inline constexpr size_t kMinBulkRecordBytes = 32 * kKiB;
+
 // The progress of one LogAppender.
 struct AppenderState {
   // The appender's records in one slot.
@@ -71,8 +74,8 @@ class SegmentPipeline {
   SegmentBatch StartSlot(TimePoint now);
   // Returns the appenders whose confirmed LSN rose.
   std::vector<Confirmation> ConfirmSlot(SlotNumber slot, TimePoint now);
-  // The latency of a request without a body.
-  void SetRoundTripTime(Duration duration) { round_trip_time_ = duration; }
+  // A probe shows a slower store sooner than a slot does.
+  void SetProbeLatency(Duration latency) { probe_latency_ = latency; }
   void ReleaseRecords(AppenderState& appender, Lsn lsn);
   // Erases the leading slots that are confirmed and released, and returns the first other slot.
   SlotNumber AdvanceTrimSlot();
@@ -116,6 +119,7 @@ class SegmentPipeline {
 
   struct SlotState {
     TimePoint start_time;
+    bool is_round_trip_sample = false;
     bool is_confirmed = false;
     // Whether it or a slot that repeats its records is confirmed.
     bool are_records_stored = false;
@@ -135,6 +139,7 @@ class SegmentPipeline {
   std::optional<QueuedRecord> TakeQueuedRecord(SlotState& state);
   void LimitRepetition(TimePoint now);
   void DropOldestRepeatableSlot();
+  Duration GetBulkRateInterval() const;
   void ExpireBulkConfirmations(TimePoint now);
   bool CanAcknowledgeSlot(SlotNumber slot);
   void CollectConfirmations(SlotNumber slot, std::vector<Confirmation>& confirmations);
@@ -150,7 +155,9 @@ class SegmentPipeline {
   // The recently confirmed bytes of bulk records, and their sum.
   std::deque<std::pair<TimePoint, size_t>> bulk_confirmations_;
   size_t confirmed_bulk_bytes_ = 0;
+  // The latency of a slot behind few bulk bytes.
   Duration round_trip_time_{};
+  Duration probe_latency_{};
   // Queued or in an unconfirmed slot.
   size_t unconfirmed_bytes_ = 0;
   // The attempted slots from `first_slot_` on.

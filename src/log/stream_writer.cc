@@ -31,7 +31,7 @@ constexpr size_t kHedgeSlotCount = 2;
 // Once half of the window is in use, slots are apart by the oldest one's age divided by this. The
 // other half then lasts 40 times as long as the first, so one slow upload stops no other commit.
 constexpr int kPacingAgeDivisor = 8;
-// An attempt may take this many times as long as the slowest recent slot.
+// An attempt of a large slot may take this many times as long as recent ones.
 constexpr int kTimeoutLatencyRatio = 3;
 constexpr Duration kMaxAttemptTimeout = 10s;
 constexpr Duration kFailedSlotRetryDelay = 200ms;
@@ -274,13 +274,12 @@ class PipelinedWriter final : public StreamWriter,
       const bool expects_repetition =
           (is_busy || is_hedged) && pipeline_.CanRepeatSlot() &&
           2 * batch.parts.back()->byte_count <= options_.max_repeated_bytes;
-      StoreContext context{
-          .priority = StorePriority::kCommit,
-          .min_attempt_timeout = std::max(attempt_end_time_ - start_time, Duration())};
-      if (pipeline_.IsCongested()) {
-        context.min_hedge_interval = context.min_attempt_timeout;
-      } else if (expects_repetition) {
+      StoreContext context{.priority = StorePriority::kCommit};
+      if (expects_repetition)
         context.min_hedge_interval = interval * options_.window / kHedgeWindowDivisor;
+      if (batch.parts.back()->byte_count >= kMinBulkRecordBytes) {
+        context.min_attempt_timeout = std::max(attempt_end_time_ - start_time, Duration());
+        if (pipeline_.IsCongested()) context.min_hedge_interval = context.min_attempt_timeout;
       }
       SpawnSlotWrite(std::move(batch), context);
       if (!is_hedged || !expects_repetition) continue;
@@ -313,7 +312,7 @@ class PipelinedWriter final : public StreamWriter,
           listing_check = StartListingCheck(GetTime());
         }
         GetMetrics().segment_bytes.Increment(bytes->size());
-        return ConfirmSlot(slot, first_attempt_time, wall_time);
+        return ConfirmSlot(slot, bytes->size(), first_attempt_time, wall_time);
       }
       spdlog::warn("log_slot_retry stream={} slot={} error={:?}", GetId().ToString(), slot,
                    other_content.error().message);
@@ -321,7 +320,8 @@ class PipelinedWriter final : public StreamWriter,
     }
   }
 
-  void ConfirmSlot(SlotNumber slot, TimePoint first_attempt_time, WallTime wall_time) {
+  void ConfirmSlot(SlotNumber slot, size_t size_bytes, TimePoint first_attempt_time,
+                   WallTime wall_time) {
     const Duration latency = GetTime() - first_attempt_time;
     GetMetrics().slot_latency.Observe(ToSeconds(latency));
     std::vector<Confirmation> confirmations;
@@ -332,9 +332,15 @@ class PipelinedWriter final : public StreamWriter,
       mean_slot_latency_ +=
           (std::min(latency, 4 * options_.batch_interval) - mean_slot_latency_) / kLatencySmoothing;
       last_confirmation_time_ = GetTime();
-      attempt_end_time_ = std::max(
-          attempt_end_time_,
-          last_confirmation_time_ + std::min(kTimeoutLatencyRatio * latency, kMaxAttemptTimeout));
+      if (size_bytes >= kMinBulkRecordBytes) {
+        // Congestion delays consecutive slots, and a lost request only one.
+        const Duration shared_latency =
+            std::min(latency, std::exchange(large_slot_latency_, latency));
+        attempt_end_time_ =
+            std::max(attempt_end_time_,
+                     last_confirmation_time_ +
+                         std::min(kTimeoutLatencyRatio * shared_latency, kMaxAttemptTimeout));
+      }
       confirmations = pipeline_.ConfirmSlot(slot, last_confirmation_time_);
       if (pipeline_.CanStartSlot()) batch_ready_.NotifyAll();
       ExtendLeaseLocked(first_attempt_time, wall_time);
@@ -398,7 +404,7 @@ class PipelinedWriter final : public StreamWriter,
     if (content->kind == SlotKind::kEmpty) {
       if (listing_check && !*listing_check->WaitForValue()) return;
       const std::lock_guard lock(mutex_);
-      pipeline_.SetRoundTripTime(GetTime() - start_time);
+      pipeline_.SetProbeLatency(GetTime() - start_time);
       ExtendLeaseLocked(start_time, wall_time);
     } else if (content->kind != SlotKind::kSegment) {
       HandleSeal(slot);
@@ -490,7 +496,9 @@ class PipelinedWriter final : public StreamWriter,
   SegmentPipeline pipeline_;
   Duration mean_slot_latency_ = 2 * options_.batch_interval;
   TimePoint last_confirmation_time_ = TimePoint::min();
-  // No new slot times out before it. On a congested link, its next attempt would be no faster.
+  Duration large_slot_latency_{};
+  // No new large slot times out before it. On a congested link, its next attempt would be no
+  // faster.
   TimePoint attempt_end_time_ = GetTime();
   ConditionVariable batch_ready_;
   // A slot was confirmed, or the lease was renewed.

@@ -220,6 +220,29 @@ TEST(RowidReservation, DoesNotMoveToAnotherTableWithItsRootPage) {
   }
 }
 
+TEST(RowidReservation, DoesNotMoveToATableThatReusesAFreedRootPage) {
+  const std::string columns = "(id INTEGER PRIMARY KEY AUTOINCREMENT, body)";
+  const std::string trigger =
+      "CREATE TRIGGER write_outbox AFTER INSERT ON orders BEGIN "
+      "INSERT INTO outbox(body) VALUES (-1); END";
+  RunWithCluster({.nodes_per_region = 1}, [&](TestCluster& cluster) {
+    ASSERT_OK(cluster.CallAdministration("us-0", &Administration::CreateDatabase, "db",
+                                         DatabaseSettings{}));
+    ASSERT_OK(cluster.ExecuteSql(
+        "us-0", {"CREATE TABLE orders" + columns, "CREATE TABLE outbox" + columns, trigger,
+                 MakeBulkInsert(100), "DELETE FROM outbox WHERE id < 100"}));
+    Client client(cluster, "us-0", "db");
+    ASSERT_OK(client.ExecuteSql({"BEGIN CONCURRENT", "INSERT INTO orders(body) VALUES (0)"}));
+    for (const std::string table : {"orders", "outbox"}) {
+      ASSERT_OK(cluster.ExecuteSql(
+          "us-0", {"CREATE TABLE copy" + columns, "INSERT INTO copy SELECT * FROM " + table,
+                   "DROP TABLE " + table, "ALTER TABLE copy RENAME TO " + table}));
+    }
+    ASSERT_OK(cluster.ExecuteSql("us-0", {trigger}));
+    EXPECT_GT(QueryInteger(client, {"COMMIT", "SELECT id FROM outbox WHERE body = -1"}), 100);
+  });
+}
+
 TEST(RowidReservation, ReplicaUsesNoBlockOfARootPagesFormerTable) {
   const auto test = [](TestCluster& cluster) {
     ASSERT_OK(cluster.ExecuteSql(

@@ -276,6 +276,37 @@ TEST(LogCongestionTest, BulkCommitsKeepTheirRateOnASlowStore) {
   });
 }
 
+TEST(LogCongestionTest, BulkCommitsKeepTheirRateIfOnlyPutsAreSlow) {
+  std::optional<Uplink> uplink;
+  RunSimulation(1, [&](Simulation&) {
+    StreamWriter& writer = uplink.emplace(1e12, false).AddWriter();
+    const double rate_per_second = 75;
+    uplink->StartLoad(writer, rate_per_second, 40'000);
+    SleepFor(1s);
+    uplink->GetBackend().SetInterceptor([](const auto& request, auto& behavior) {
+      if (request.bytes) behavior.first_byte_delay += 2s;
+    });
+    SleepFor(25s);
+    EXPECT_LT(uplink->MeasureLatency(5s).p50_ms, 4000);
+  });
+}
+
+TEST(LogCongestionTest, LostPutsOfASlowStoreAreRepeatedSoon) {
+  const double rate_per_second = 40;
+  std::optional<Uplink> uplink;
+  for (const size_t record_bytes : {kRecordBytes, size_t{40'000}}) {
+    RunSimulation(1, [&](Simulation&) {
+      StreamWriter& writer = uplink.emplace(1e12, false).AddWriter();
+      uplink->GetBackend().SetInterceptor([count = 0](const auto& request, auto& behavior) mutable {
+        behavior.first_byte_delay = request.bytes && ++count % 100 == 0 ? 1h : 250ms;
+      });
+      uplink->StartLoad(writer, rate_per_second, record_bytes);
+      SleepFor(10s);
+      EXPECT_LT(uplink->MeasureLatency(15s).p99_ms, 1500) << record_bytes;
+    });
+  }
+}
+
 TEST(LogCongestionTest, OneDatabaseGetsHalfOfTheUnconfirmedBytes) {
   RunLogTest(
       [](LogHarness& log) {
