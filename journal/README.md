@@ -8,6 +8,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [The commit path](commit-path.md)
 - [Group commit: batch interval, window and acknowledgement order](group-commit.md)
 - [The log on a congested uplink](log-congestion.md)
+- [What the first fixes of 0.5.0 cost the main paths](cost-of-0.5.0-fixes.md)
 - [The CPU time of a commit](commit-cost.md)
 - [Page deltas in log records](page-deltas.md)
 - [Page misses without the write lock](optimistic-writes.md)

@@ -1,6 +1,6 @@
 # A restriction of regions missed deleted relatives (settings-01)
 
-- **Found by:** the [second independent check](../second-check-of-0.4.0.md), by irregular use. No release had it.
+- **Found by:** the [second independent check](../second-check-of-0.4.0.md), by irregular use. Release 0.4.0 has it.
 - **Symptom:** A source could be restricted while a deleted fork shared its layers, and that fork was then undeleted with its old list. A `backup_store` in an excluded region also kept
   the pages from before the restriction, for the backup of a deleted fork or of the database from which this one was undeleted.
 - **Cause:** The check of related databases skipped those without a live manifest, and each backup follows only its own database's settings.

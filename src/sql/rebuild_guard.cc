@@ -8,6 +8,8 @@ namespace wakedb {
 namespace {
 
 constexpr char kCopyPrefix[] = "__new_";
+// SQLite ignores the case. It tells the references that a drop has moved from deliberate ones.
+constexpr char kMarkedCopyPrefix[] = "__NeW_";
 
 // Whether the two tables differ in the rows of their common columns. False if they have none.
 SqlResult<bool> HasOutdatedCopy(Instance& instance, const DroppedTable& table,
@@ -128,16 +130,15 @@ bool UsesLegacyAlterTable(const SessionPragmas& pragmas) {
                              [](const auto& value) { return value.first == "legacy_alter_table"; });
 }
 
-// Returns a row for each foreign key of another table to the copy: the child table, and the
-// condition for a complete child key.
+// Returns a row for each foreign key that DropRebuiltTable() has moved to the copy: the child
+// table, and the condition for a complete child key.
 SqlResult<TextRows> ListKeysToCopy(Instance& instance, const std::string& copy_name) {
   static constexpr char kSql[] = R"sql(
       SELECT child.name, group_concat(printf('"%w" NOTNULL', key."from"), ' AND ')
       FROM main.sqlite_master child, pragma_foreign_key_list(child.name, 'main') key
-      WHERE child.type = 'table' AND child.name != ?1 COLLATE NOCASE
-        AND key."table" = ?1 COLLATE NOCASE
+      WHERE child.type = 'table' AND key."table" = ?1 COLLATE NOCASE AND instr(key."table", ?2) = 1
       GROUP BY child.name, key.id)sql";
-  return QueryRows(instance, kSql, {copy_name});
+  return QueryRows(instance, kSql, {copy_name, kMarkedCopyPrefix});
 }
 
 SqlResult<bool> HasSchemaObject(Instance& instance, const std::string& name) {
@@ -153,6 +154,7 @@ SqlStatus CheckCopyHasNoChildRows(Instance& instance, const std::string& table_n
   const std::string copy_name = kCopyPrefix + table_name;
   ASSIGN_OR_RETURN(const TextRows keys, ListKeysToCopy(instance, copy_name));
   for (const TextRow& key : keys) {
+    if (absl::EqualsIgnoreCase(key[0], copy_name)) continue;
     ASSIGN_OR_RETURN(
         const TextRows rows,
         QueryRows(
@@ -199,7 +201,7 @@ SqlResult<DropMode> SelectDropMode(Instance& instance, const DroppedTable& table
 
 SqlStatus DropRebuiltTable(Instance& instance, const std::string& table_name) {
   const std::string table = QuoteIdentifier(table_name);
-  const std::string copy = QuoteIdentifier(kCopyPrefix + table_name);
+  const std::string copy = QuoteIdentifier(kMarkedCopyPrefix + table_name);
   // Unlike the PRAGMA, this also works in a transaction.
   SetHandleOption(instance, SQLITE_DBCONFIG_ENABLE_FKEY, false);
   const auto dropped = QueryText(instance, fmt::format("DROP TABLE main.{}", table));

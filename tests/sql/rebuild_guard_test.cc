@@ -188,7 +188,7 @@ SQL_TEST(RebuildGuardTest, KeepsReferencesAndPragmasIfARecreationFails) {
   session.RunScript("DELETE FROM texts");
   EXPECT_STEP_ERROR(session.RunSql("CREATE TABLE blocks AS SELECT json('{')"), "SQLITE_ERROR");
   EXPECT_EQ(session.QueryValue(R"(SELECT "table" FROM pragma_foreign_key_list('texts'))"),
-            Value("__new_blocks"));
+            Value("__NeW_blocks"));
   EXPECT_EQ(session.QueryValue("PRAGMA foreign_keys"), Value(1));
   EXPECT_EQ(session.QueryValue("PRAGMA legacy_alter_table"), Value(0));
 }
