@@ -92,7 +92,7 @@ Its mean is then subtracted, until the bucket's delay falls below half of it. Pe
 | Rate that counts as low | Result |
 |---|---|
 | 1 MiB/s | 30 nodes at that rate still saturate the link of `SharedBucketTest`. They adopted their own queue, and the commit p50 was 287 ms against a bound of 200. |
-| **256 KiB/s** | That test passes, and so do the five scripts of [`core-602`](bugs/core-602-slow-bucket-is-taken-for-saturated.md). |
+| **256 KiB/s** | That test passes, and so do, apart from one run, the five scripts of [`core-602`](bugs/core-602-slow-bucket-is-taken-for-saturated.md). |
 
 **Cost:** in the row "FIFO, 3,200, 50 to 60" above, commits now take 178 / 580 ms instead of 127 / 285, and their p99 was still rising. Distant nodes with one or two samples in a period sometimes adopt a real queue. The other rows are unchanged within their noise.
 Marking only the reads of replicas as optional would also spare a substitute's reads the first seconds of pacing, and was not built.

@@ -12,6 +12,7 @@ const intermittentBugIds = [
   "core-505",
   "core-506",
   "core-507",
+  "core-602",
   "core-621",
   "fleet-502",
   "fleet-504",

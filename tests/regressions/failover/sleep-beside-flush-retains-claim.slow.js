@@ -25,10 +25,17 @@ for (const name of names) await cluster.requireAdmin(node, "PUT", `/databases/${
 putDelayMs = 20;
 
 async function findStuckStatus(name) {
-  await cluster.requireSql(node, name, [
-    "CREATE TABLE IF NOT EXISTS item (id)",
-    "INSERT INTO item VALUES (1)",
-  ]);
+  // A node on one shared CPU may refuse a wake, which has no effect.
+  const tryWrite = async () => {
+    const { status, errors, text } = await cluster.runSql(node, name, [
+      "CREATE TABLE IF NOT EXISTS item (id)",
+      "INSERT INTO item VALUES (1)",
+    ]);
+    if (status === 429) return false;
+    if (status !== 200 || errors.some(Boolean)) throw new Error(`${name}: ${status} ${text}`);
+    return true;
+  };
+  await waitUntil(tryWrite, 60000, `${name} accepts a write`);
   await sleep(1200);
   let status;
   for (const deadline = Date.now() + 15000; Date.now() < deadline; await sleep(500)) {
