@@ -20,4 +20,7 @@
 - **Not chosen:** Charging prefetches to the database. Its optional work would then get its own queries refused.
 - **Cost:** Above 78%, a database prefetches 1.5 MiB or 128 requests at a time. In one run each on a busy machine, 4 clients finished 25 joins instead of 31, and 16 clients 3 instead of none.
   With 60 clients no join finishes, before and after the fix.
-- **Tests:** `overload/one-database-spares-others.slow.js`, `FetchQueueTest.ReleasesAFetchThatAReaderStartsOutOfOrder` and `FetchQueueTest.MemoryPressureLimitsRunningAndQueuedPrefetches`.
+- **Tests:** `open/stress-22`, `FetchQueueTest.ReleasesAFetchThatAReaderStartsOutOfOrder` and `FetchQueueTest.MemoryPressureLimitsRunningAndQueuedPrefetches`.
+- **Reopened.** 2 or 3 of about 4,780 reads get 429 when resident memory peaks at 231 MiB. The
+  script failed 2 of 7 runs on 0.5.0 and 0 of 4 on 0.4.0, whose peaks were 226 to 230 MiB, so a
+  regression is not excluded. No fix was tried, and the script is unchanged.
