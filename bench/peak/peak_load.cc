@@ -73,20 +73,33 @@ Status VerifyWrites(const PeakCluster& cluster, const PeakPlan& plan,
   return {};
 }
 
+// The read-back is a wake storm without a rate limit, so it can overload the cluster. Databases
+// without an answer get further passes, until one verifies none. A wrong answer is final.
 uint64_t CountVerifiedWrites(const PeakCluster& cluster, const PeakPlan& plan,
-                             const std::vector<FinishedPeriod>& periods) {
-  spdlog::info("verifying_writes databases={}", periods.size());
-  std::atomic<uint64_t> verified_count = 0;
-  RunArrivals({.concurrency = kReadBackConcurrency, .count = periods.size()},
-              [&](const Arrival& arrival) {
-                const FinishedPeriod& period = periods[arrival.index];
-                if (const Status status = VerifyWrites(cluster, plan, period)) {
-                  verified_count += period.writes.size();
-                } else {
-                  spdlog::error("read_back_failed database={} error={:?}", period.plan.database,
-                                status.error().message);
-                }
-              });
+                             std::vector<FinishedPeriod> periods) {
+  uint64_t verified_count = 0;
+  for (size_t previous_size = 0; !periods.empty() && periods.size() != previous_size;) {
+    spdlog::info("verifying_writes databases={}", periods.size());
+    previous_size = periods.size();
+    std::mutex mutex;
+    std::vector<FinishedPeriod> unanswered_periods;
+    RunArrivals(
+        {.concurrency = kReadBackConcurrency, .count = periods.size()},
+        [&](const Arrival& arrival) {
+          FinishedPeriod& period = periods[arrival.index];
+          const Status status = VerifyWrites(cluster, plan, period);
+          const std::lock_guard lock(mutex);
+          if (status) {
+            verified_count += period.writes.size();
+            return;
+          }
+          spdlog::error("read_back_failed database={} error={:?}", period.plan.database,
+                        status.error().message);
+          if (IsRetryable(status.error().code) || status.HasError(ErrorCode::kOutcomeUnknown))
+            unanswered_periods.push_back(std::move(period));
+        });
+    periods = std::move(unanswered_periods);
+  }
   return verified_count;
 }
 
@@ -147,7 +160,7 @@ Result<PeakResult> RunPeakLoad(const PeakCluster& cluster, const PeakPlan& plan,
   monitor.JoinAll();
   for (const PeakWorker& worker : workers) RETURN_IF_ERROR(result.MergeFrom(worker.result));
   RETURN_IF_ERROR(save_result(result));
-  result.verified_write_count = CountVerifiedWrites(cluster, plan, periods);
+  result.verified_write_count = CountVerifiedWrites(cluster, plan, std::move(periods));
   RETURN_IF_ERROR(save_result(result));
   return result;
 }
