@@ -144,6 +144,7 @@ Each entry records one design decision: the problem, the options that were tried
 
 - [Fiber runtime and peer calls](fiber-runtime.md)
 - [One scheduler](scheduler.md)
+- [Page loads on a saturated node: sparse tenants](sparse-tenants.md)
 - [Balancing connections over a node's threads](worker-balance.md)
 - [Batched system calls, and one owning core per database](batched-io.md)
 - [The warm read path](warm-path.md)

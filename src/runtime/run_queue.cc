@@ -98,11 +98,13 @@ void RunQueue::PushReady(Entry& entry) {
 
 void RunQueue::PushRequest(Entry& entry, TimePoint now, TimePoint deadline,
                            TimePoint first_arrival_time) {
-  const bool is_new_tenant = AssignFlow(entry);
+  AssignFlow(entry);
   ClassState& state = GetState(entry.tag.work_class);
-  Lane& lane = entry.flow_->requests;
+  Flow& flow = *entry.flow_;
+  Lane& lane = flow.requests;
   // A tenant may hold as many entries as remain free, so it cannot fill the queue alone.
-  if (state.requests.size() + lane.entries.size() >= kMaxRequestCount) return RefuseRequest(entry);
+  if (state.GetRequestCount() + lane.entries.size() >= kMaxRequestCount)
+    return RefuseRequest(entry);
   entry.queue_time_ = now;
   entry.admission_deadline_ = deadline;
   entry.first_arrival_time_ = first_arrival_time;
@@ -110,17 +112,24 @@ void RunQueue::PushRequest(Entry& entry, TimePoint now, TimePoint deadline,
   lane.entries.push_back(entry);
   ++request_count_;
   if (entry.tag.work_class == WorkClass::kWake) {
-    InsertSorted(state.requests, entry,
+    entry.wait_list_ = &state.busy_list;
+    InsertSorted(state.busy_list.requests, entry,
                  [](const Entry& other) { return other.admission_deadline_; });
     if (!is_new_lane) return;
     return InsertSorted(state.request_lanes, lane, [](const Lane& other) {
       return other.entries.front().first_arrival_time_;
     });
   }
-  state.requests.push_back(entry);
-  // The first request of a sleeping database must not wait for a round of all awake ones.
-  if (is_new_lane)
-    is_new_tenant ? state.request_lanes.push_front(lane) : state.request_lanes.push_back(lane);
+  // An equal share of a saturated worker is too small for the cold queries of a page load.
+  const bool is_sparse = sparse_tenants_->RecordRequest(entry.tag.tenant, now);
+  entry.wait_list_ = is_sparse ? &state.sparse_list : &state.busy_list;
+  entry.wait_list_->requests.push_back(entry);
+  if (!is_new_lane) {
+    if (is_sparse || !flow.is_sparse) return;
+    state.sparse_lanes.erase(state.sparse_lanes.iterator_to(lane));
+  }
+  flow.is_sparse = is_sparse;
+  state.GetRequestLanes(is_sparse).push_back(lane);
 }
 
 bool RunQueue::QueueRunningFiber(Entry& entry, TimePoint now, TimePoint deadline) {
@@ -131,6 +140,7 @@ bool RunQueue::QueueRunningFiber(Entry& entry, TimePoint now, TimePoint deadline
     PushRequest(entry, now, deadline);
     return true;
   }
+  sparse_tenants_->RecordRequest(entry.tag.tenant, now);
   RecordAdmission(entry.tag.work_class, now, /*wait=*/{});
   entry.admission = Admission::kGranted;
   return false;
@@ -150,7 +160,7 @@ RunQueue::Entry* RunQueue::PopEntry(TimePoint now) {
                                      : kMaxReadyTenantCount;
   if (!is_turn_on_credit_ && state.CanAdmit(now) &&
       state.ready_lanes.size() < (has_just_admitted ? 1 : max_ready_count)) {
-    Entry& request = SelectLane(state.request_lanes).entries.front();
+    Entry& request = SelectLane(state.SelectRequestLanes()).entries.front();
     if (request.flow_->ready.entries.empty()) {
       UnlinkRequest(request);
       RecordAdmission(running_class_, now, now - request.queue_time_);
@@ -171,20 +181,27 @@ RunQueue::Entry* RunQueue::PopEntry(TimePoint now) {
 
 void RunQueue::ChargeTimeSlice(Duration duration) {
   duration = std::min(duration, kMaxCharge);
-  GetState(running_class_).virtual_time += GetPolicy(running_class_).DivideByWeight(duration);
-  GetState(running_class_).used_time += duration;
+  ClassState& state = GetState(running_class_);
+  state.virtual_time += GetPolicy(running_class_).DivideByWeight(duration);
+  state.used_time += duration;
+  if (!running_flow_->is_sparse) {
+    state.sparse_debt = std::max(state.sparse_debt - duration, -kMaxCharge);
+  } else if (running_flow_->requests.debt < kMaxCharge) {
+    // An open transaction needs no further admission, and must not use up the sparse tenants' time.
+    state.sparse_debt = std::min(state.sparse_debt + duration, kMaxCharge);
+  }
   if (running_class_ != WorkClass::kIdle) load_.AddBusyTime(duration);
   for (Lane* lane : {&running_flow_->ready, &running_flow_->requests})
     lane->debt = std::min(lane->debt + duration, kMaxCharge);
   // Time slices that started requests are repaid in the rotation of requests alone.
-  if (GetState(running_class_).has_just_admitted) running_flow_->ready.debt = {};
+  if (state.has_just_admitted) running_flow_->ready.debt = {};
 }
 
 TimePoint RunQueue::GetNextRunTime(TimePoint now) const {
   TimePoint time = kNoDeadline;
   for (const ClassState& state : classes_) {
     if (state.CanRun(now)) return TimePoint::min();
-    if (!state.requests.empty()) time = std::min(time, state.next_admission_time);
+    if (state.GetRequestCount() > 0) time = std::min(time, state.next_admission_time);
   }
   return time;
 }
@@ -199,25 +216,21 @@ RunQueue::Lane& RunQueue::SelectLane(List<Lane>& lanes) {
   return lanes.front();
 }
 
-bool RunQueue::AssignFlow(Entry& entry) {
+void RunQueue::AssignFlow(Entry& entry) {
   ClassState& state = GetState(entry.tag.work_class);
   state.virtual_time = std::max(state.virtual_time, virtual_time_);
-  if (entry.tag.tenant == TenantId::kNone) {
-    entry.flow_ = &state.untagged_flow;
-    return false;
-  }
-  const auto [position, is_new] = state.flows.try_emplace(entry.tag.tenant);
-  entry.flow_ = &position->second;
+  entry.flow_ =
+      entry.tag.tenant == TenantId::kNone ? &state.untagged_flow : &state.flows[entry.tag.tenant];
   entry.flow_->is_recently_used = true;
-  return is_new;
 }
 
 void RunQueue::UnlinkRequest(Entry& entry) {
   ClassState& state = GetState(entry.tag.work_class);
   Lane& lane = entry.flow_->requests;
   lane.entries.erase(lane.entries.iterator_to(entry));
-  if (lane.entries.empty()) state.request_lanes.erase(state.request_lanes.iterator_to(lane));
-  state.requests.erase(state.requests.iterator_to(entry));
+  List<Lane>& lanes = state.GetRequestLanes(entry.flow_->is_sparse);
+  if (lane.entries.empty()) lanes.erase(lanes.iterator_to(lane));
+  entry.wait_list_->requests.erase(entry.wait_list_->requests.iterator_to(entry));
   --request_count_;
 }
 
@@ -236,7 +249,7 @@ void RunQueue::RecordAdmission(WorkClass work_class, TimePoint now, Duration wai
   ClassState& state = GetState(work_class);
   const Duration request_time = std::min(std::exchange(state.used_time, {}), kMaxRequestTime);
   state.mean_request_time += (request_time - state.mean_request_time) / kRequestTimeSmoothing;
-  if (wait >= kMinBacklogWait || now < state.overload_end_time)
+  if (wait >= kMinBacklogWait || now < state.busy_list.overload_end_time)
     wake_backlog_end_time_ = now + kBacklogDuration;
   TimePoint& next_time = state.next_admission_time;
   if (HasWakeBacklog(now)) {
@@ -258,8 +271,10 @@ bool RunQueue::StartTurn(TimePoint now) {
         GetState(WorkClass::kRead).flows.size() > 1)
       steady_reads_end_time_ = now + 2 * kSweepInterval;
   }
-  for (size_t index = 0; index < kWorkClassCount && request_count_ > 0; ++index)
-    RefuseExpiredRequests(static_cast<WorkClass>(index), now);
+  for (size_t index = 0; index < kWorkClassCount && request_count_ > 0; ++index) {
+    for (WaitList* list : {&classes_[index].busy_list, &classes_[index].sparse_list})
+      RefuseExpiredRequests(static_cast<WorkClass>(index), *list, now);
+  }
   const ClassState* selected = nullptr;
   Duration selected_time = Duration::max();
   for (size_t index = 0; index < kWorkClassCount; ++index) {
@@ -271,7 +286,8 @@ bool RunQueue::StartTurn(TimePoint now) {
   if (!selected) {
     // A worker with time to spare is not overloaded.
     for (ClassState& state : classes_) {
-      if (state.requests.empty()) state.overload_end_time = TimePoint::min();
+      if (state.GetRequestCount() == 0)
+        state.busy_list.overload_end_time = state.sparse_list.overload_end_time = TimePoint::min();
     }
     return false;
   }
@@ -294,20 +310,21 @@ bool RunQueue::StartTurn(TimePoint now) {
   return true;
 }
 
-void RunQueue::RefuseExpiredRequests(WorkClass work_class, TimePoint now) {
-  ClassState& state = GetState(work_class);
+void RunQueue::RefuseExpiredRequests(WorkClass work_class, WaitList& list, TimePoint now) {
+  const ClassState& state = GetState(work_class);
   const ClassPolicy& policy = GetPolicy(work_class);
-  while (!state.requests.empty()) {
-    Entry& oldest = state.requests.front();
-    const bool is_overloaded = now < state.overload_end_time;
-    const bool is_wait_short = is_overloaded && now >= state.overload_start_time;
+  while (!list.requests.empty()) {
+    Entry& oldest = list.requests.front();
+    const bool is_overloaded = now < list.overload_end_time;
+    const bool is_wait_short = is_overloaded && now >= list.overload_start_time;
     const bool exceeds_max_wait =
         now - oldest.queue_time_ >= (is_wait_short ? policy.max_overload_wait : policy.max_wait);
     const bool is_before_deadline = now < oldest.admission_deadline_;
     if (!exceeds_max_wait && is_before_deadline) return;
+    const size_t waiting_tenant_count = state.request_lanes.size() + state.sparse_lanes.size();
     const bool is_contended =
         is_overloaded ||
-        std::max(state.ready_lanes.size(), state.request_lanes.size()) >= kMaxReadyTenantCount;
+        std::max(state.ready_lanes.size(), waiting_tenant_count) >= kMaxReadyTenantCount;
     UnlinkRequest(oldest);
     if (!is_contended && is_before_deadline) {
       // It has waited for its own database, whose write queue is bounded and costs no CPU time.
@@ -316,8 +333,8 @@ void RunQueue::RefuseExpiredRequests(WorkClass work_class, TimePoint now) {
       continue;
     }
     if (exceeds_max_wait && is_contended) {
-      if (!is_overloaded) state.overload_start_time = now + policy.overload_delay;
-      state.overload_end_time = now + kOverloadDuration;
+      if (!is_overloaded) list.overload_start_time = now + policy.overload_delay;
+      list.overload_end_time = now + kOverloadDuration;
     }
     RefuseRequest(oldest);
   }

@@ -5,8 +5,10 @@
 #include <array>
 #include <atomic>
 #include <boost/intrusive/list.hpp>
+#include <memory>
 
 #include "base/time.h"
+#include "runtime/sparse_tenant_filter.h"
 #include "runtime/work_tag.h"
 #include "runtime/worker_load.h"
 
@@ -17,7 +19,8 @@ namespace wakedb {
 //
 // Classes get time by weight, and the tenants of a class get equal time. A class starts a request
 // only while few of its tenants have started work waiting. Overload therefore queues up in front of
-// admission, where refusing wastes nothing.
+// admission, where refusing wastes nothing. The requests of sparse tenants start first, in up to
+// half of their class's time.
 class RunQueue {
   template <int kIndex>
   using Hook =
@@ -26,6 +29,7 @@ class RunQueue {
   template <typename T, int kIndex = 0>
   using List = boost::intrusive::list<T, boost::intrusive::base_hook<Hook<kIndex>>>;
   struct Flow;
+  struct WaitList;
 
  public:
   enum class Admission : uint8_t { kUndecided, kGranted, kRefused };
@@ -41,10 +45,16 @@ class RunQueue {
     friend class RunQueue;
 
     Flow* flow_ = nullptr;
+    WaitList* wait_list_ = nullptr;
     TimePoint queue_time_;
     TimePoint admission_deadline_;
     TimePoint first_arrival_time_;
   };
+
+  RunQueue() : RunQueue(std::make_shared<SparseTenantFilter>()) {}
+  // The workers of a process share `sparse_tenants`.
+  explicit RunQueue(std::shared_ptr<SparseTenantFilter> sparse_tenants)
+      : sparse_tenants_(std::move(sparse_tenants)) {}
 
   // Queues started work.
   void PushReady(Entry& entry);
@@ -84,7 +94,18 @@ class RunQueue {
   struct Flow {
     Lane ready;
     Lane requests;
+    // Whether `requests` is, or was last, among the class's `sparse_lanes`.
+    bool is_sparse = false;
     bool is_recently_used = true;
+  };
+
+  // Requests that are refused by the same rule.
+  struct WaitList {
+    // Oldest first. Wakes are ordered by deadline.
+    List<Entry, 1> requests;
+    // Between these times, requests get the shorter wait.
+    TimePoint overload_start_time = TimePoint::min();
+    TimePoint overload_end_time = TimePoint::min();
   };
 
   struct ClassState {
@@ -92,13 +113,15 @@ class RunQueue {
     Flow untagged_flow;
     List<Lane> ready_lanes;
     List<Lane> request_lanes;
-    // The entries of `request_lanes`, oldest first. Wakes are ordered by deadline.
-    List<Entry, 1> requests;
+    // The request lanes of sparse tenants.
+    List<Lane> sparse_lanes;
+    // The time that sparse tenants have used beyond that of the others.
+    Duration sparse_debt{};
+    // The entries of the request lanes. An overload by busy tenants refuses no sparse one.
+    WaitList busy_list;
+    WaitList sparse_list;
     // Its used time, divided by its weight.
     Duration virtual_time{};
-    // Between these times, requests get the shorter wait.
-    TimePoint overload_start_time = TimePoint::min();
-    TimePoint overload_end_time = TimePoint::min();
     TimePoint next_admission_time = TimePoint::min();
     // The time that the class has used since its last admission, and the moving mean of that.
     Duration used_time{};
@@ -107,23 +130,32 @@ class RunQueue {
     // Since then it has had more work after each time slice. Otherwise it is kNoDeadline.
     TimePoint backlog_start_time = kNoDeadline;
 
-    bool CanAdmit(TimePoint now) const { return !requests.empty() && now >= next_admission_time; }
+    List<Lane>& GetRequestLanes(bool is_sparse) { return is_sparse ? sparse_lanes : request_lanes; }
+    List<Lane>& SelectRequestLanes() {
+      return GetRequestLanes(!sparse_lanes.empty() && (sparse_debt <= 0s || request_lanes.empty()));
+    }
+    size_t GetRequestCount() const {
+      return busy_list.requests.size() + sparse_list.requests.size();
+    }
+    bool CanAdmit(TimePoint now) const {
+      return GetRequestCount() > 0 && now >= next_admission_time;
+    }
     bool CanRun(TimePoint now) const { return !ready_lanes.empty() || CanAdmit(now); }
   };
 
   static Lane& SelectLane(List<Lane>& lanes);
 
   ClassState& GetState(WorkClass work_class) { return classes_[std::to_underlying(work_class)]; }
-  // Sets the entry's flow. Returns whether its tenant had no recent work in the class.
-  bool AssignFlow(Entry& entry);
+  void AssignFlow(Entry& entry);
   void UnlinkRequest(Entry& entry);
   void RefuseRequest(Entry& entry);
   void RecordAdmission(WorkClass work_class, TimePoint now, Duration wait);
   // Selects the class that runs next. Returns false if none can.
   bool StartTurn(TimePoint now);
-  void RefuseExpiredRequests(WorkClass work_class, TimePoint now);
+  void RefuseExpiredRequests(WorkClass work_class, WaitList& list, TimePoint now);
   void EraseUnusedFlows();
 
+  const std::shared_ptr<SparseTenantFilter> sparse_tenants_;
   std::array<ClassState, kWorkClassCount> classes_;
   size_t request_count_ = 0;
   WorkClass running_class_ = WorkClass::kNode;

@@ -100,6 +100,71 @@ TEST_F(RunQueueTest, BusyTenantDelaysOnlyItsOwnRequests) {
   EXPECT_EQ(own.admission, kRefused);
 }
 
+// Each busy tenant has two reads waiting at all times.
+class SaturatedRunQueueTest : public RunQueueTest {
+ protected:
+  static constexpr uint64_t kFirstBusyTenant = 100;
+  static constexpr size_t kBusyTenantCount = 600;
+
+  void SetUp() override { RunSaturatedFor(2s); }
+
+  void RunSaturatedFor(Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; RunFor(1ms)) {
+      for (size_t index = 0; index < busy_requests_.size(); ++index) {
+        const RunQueue::Entry*& request = busy_requests_[index];
+        if (request == nullptr || request->admission != kUndecided)
+          request = &AddRequest(kRead, kFirstBusyTenant + index % kBusyTenantCount);
+      }
+    }
+  }
+
+  // Returns the time until the last of `count` dependent reads was granted.
+  Duration RunPageLoad(uint64_t tenant, int count) {
+    const TimePoint start_time = now_;
+    for (int index = 0; index < count; ++index) {
+      const RunQueue::Entry& request = AddRequest(kRead, tenant);
+      while (request.admission == kUndecided) RunSaturatedFor(1ms);
+      EXPECT_EQ(request.admission, kGranted) << index;
+    }
+    return now_ - start_time;
+  }
+
+  std::array<const RunQueue::Entry*, 2 * kBusyTenantCount> busy_requests_{};
+};
+
+TEST_F(SaturatedRunQueueTest, PageLoadWithColdQueriesWaitsForNoRoundOfBusyTenants) {
+  slice_costs_[1] = 3ms;
+  EXPECT_LT(RunPageLoad(1, 5), 30ms);
+}
+
+TEST_F(SaturatedRunQueueTest, TenantBeyondItsBurstGetsAnEqualShareUntilItPauses) {
+  RunPageLoad(1, 2 * SparseTenantFilter::kBurstRequestCount);
+  EXPECT_GT(RunPageLoad(1, 100), 100 * 10ms);
+  RunSaturatedFor(4s);
+  EXPECT_LT(RunPageLoad(1, 5), 10ms);
+}
+
+TEST_F(SaturatedRunQueueTest, ManySparseTenantsLeaveHalfOfTheTimeToTheOthers) {
+  used_seconds_.clear();
+  for (uint64_t tenant = 1000; tenant < 3000; ++tenant) {
+    slice_costs_[tenant] = 2ms;
+    AddRequest(kRead, tenant);
+  }
+  RunSaturatedFor(900ms);
+  double busy_seconds = 0;
+  for (size_t index = 0; index < kBusyTenantCount; ++index)
+    busy_seconds += used_seconds_[kFirstBusyTenant + index];
+  EXPECT_NEAR(busy_seconds, 0.45, 0.02);
+}
+
+TEST_F(SaturatedRunQueueTest, EndlessWorkOfASparseTenantDelaysNoOtherSparseTenant) {
+  slice_costs_[1] = 1ms;
+  RunPageLoad(1, 1);
+  AddReady(kRead, 1);
+  RunSaturatedFor(1s);
+  EXPECT_LT(RunPageLoad(2, 5), 30ms);
+}
+
 TEST_F(RunQueueTest, OverloadedClassShortensItsWaitAndSparesTheOthers) {
   for (uint64_t tenant = 1; tenant <= 10; ++tenant) AddReady(kCommit, tenant);
   const auto& first = AddRequest(kCommit, 20);
@@ -112,6 +177,19 @@ TEST_F(RunQueueTest, OverloadedClassShortensItsWaitAndSparesTheOthers) {
   const auto& second = AddRequest(kCommit, 20);
   RunFor(100ms);
   EXPECT_EQ(second.admission, kRefused);
+}
+
+TEST_F(RunQueueTest, OverloadByBusyTenantsDoesNotShortenTheWaitOfASparseOne) {
+  for (int index = 0; index < 2 * SparseTenantFilter::kBurstRequestCount; ++index)
+    AddRequest(kRead, 20);
+  for (uint64_t tenant = 1; tenant <= 10; ++tenant) AddReady(kCommit, tenant);
+  AddRequest(kCommit, 20);
+  RunFor(510ms);
+  const auto& busy = AddRequest(kCommit, 20);
+  const auto& sparse = AddRequest(kCommit, 21);
+  RunFor(100ms);
+  EXPECT_EQ(busy.admission, kRefused);
+  EXPECT_EQ(sparse.admission, kUndecided);
 }
 
 TEST_F(RunQueueTest, WritesOfOneBusyTenantAreNoOverload) {

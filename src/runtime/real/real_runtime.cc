@@ -33,7 +33,8 @@ class RealRuntime final : public Runtime {
         system_pool_(options.has_system_worker ? kSystemBlockingThreadCount : 0) {
     const size_t count = options.worker_count + options.low_priority_worker_count +
                          (options.has_system_worker ? 1 : 0);
-    for (size_t index = 0; index < count; ++index) workers_.emplace_back(index);
+    const auto sparse_tenants = std::make_shared<SparseTenantFilter>();
+    for (size_t index = 0; index < count; ++index) workers_.emplace_back(index, sparse_tenants);
     network_ = CreateRealNetwork(workers_, options.worker_count);
   }
 

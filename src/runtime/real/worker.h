@@ -55,7 +55,8 @@ class WorkerFiber final : public Fiber,
 // One thread's event loop and fibers. Only SpawnFiber(), IsIdle() and Stop() are thread-safe.
 class Worker {
  public:
-  explicit Worker(size_t index) : index_(index) {}
+  Worker(size_t index, std::shared_ptr<SparseTenantFilter> sparse_tenants)
+      : index_(index), run_queue_(std::move(sparse_tenants)) {}
 
   // Runs on the calling thread until Stop().
   void RunEventLoop(Runtime& runtime);
