@@ -31,6 +31,15 @@ TEST(RealRuntime, ReservedDescriptorTableNeedsNoGrowth) {
   EXPECT_GE(table_size, std::min<size_t>(ReadDescriptorLimits().client_count, 100'000));
 }
 
+// The kernel counts the time that a hypervisor steals no more than it counts a sleep.
+TEST(RealRuntime, BusyTimeIncludesTheTimeInFibersThatTheKernelDoesNotCount) {
+  RunOnRealRuntime({.worker_count = 1}, [] {
+    const Duration initial_time = GetRuntime().ReadWorkerBusyTime();
+    std::this_thread::sleep_for(100ms);
+    EXPECT_GE(GetRuntime().ReadWorkerBusyTime() - initial_time, 100ms);
+  });
+}
+
 TEST(RealRuntime, PrioritizedFibersRunBeforeOtherReadyFibers) {
   std::string order;
   RunOnRealRuntime({.worker_count = 1}, [&] {

@@ -5,7 +5,6 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
-#include <fstream>
 #include <thread>
 
 #include "runtime/real/clock_step_detector.h"
@@ -62,12 +61,7 @@ class RealRuntime final : public Runtime {
   TimePoint DetectLastClockStep() override { return clock_steps_.DetectLastStep(); }
   TimePoint DetectLastPauseEnd() override { return pauses_.DetectLastPauseEnd(); }
 
-  Duration ReadWorkerBusyTime() override {
-    int64_t running_ns = 0;
-    int64_t runnable_ns = 0;
-    std::ifstream("/proc/thread-self/schedstat") >> running_ns >> runnable_ns;
-    return std::chrono::nanoseconds(running_ns + runnable_ns);
-  }
+  Duration ReadWorkerBusyTime() override { return current_worker->ReadBusyTime(); }
 
   uint64_t GenerateRandom() override {
     thread_local std::array<uint64_t, 512> values;

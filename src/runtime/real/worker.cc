@@ -3,6 +3,7 @@
 #include <absl/base/thread_annotations.h>
 
 #include <ctime>
+#include <fstream>
 
 #include "base/prefetch.h"
 
@@ -52,12 +53,17 @@ bool WorkerFiber::MarkResumed() {
 void Worker::RunEventLoop(Runtime& runtime) {
   current_runtime = &runtime;
   current_worker = this;
+  StartTimeSlice();
+  busy_sample_time_ = slice_start_time_;
   while (!stopped_) {
     const TimePoint poll_deadline = PrepareToPoll();
+    const TimePoint poll_time = slice_start_time_;
     PollEvents(poll_deadline);
     StartTimeSlice();
-    if (poll_deadline != TimePoint::min())
+    if (poll_deadline != TimePoint::min()) {
       next_migration_time_ = slice_start_time_ + kMinBacklogDuration;
+      idle_time_ += slice_start_time_ - poll_time;
+    }
     ResumeExpiredFibers();
     RunReadyFibers();
   }
@@ -126,6 +132,20 @@ bool Worker::WaitForAdmission(TimePoint deadline) {
 bool Worker::IsIdle() {
   const std::lock_guard lock(inbox_.mutex);
   return inbox_.is_worker_blocked;
+}
+
+// The kernel counts neither the time that a hypervisor steals nor that of a throttled cgroup, and
+// the time outside idle polls lacks the wait for a CPU at their end. So the larger one counts.
+Duration Worker::ReadBusyTime() {
+  int64_t running_ns = 0;
+  int64_t runnable_ns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> running_ns >> runnable_ns;
+  const Duration scheduled_time = std::chrono::nanoseconds(running_ns + runnable_ns);
+  const TimePoint now = ReadBootTime();
+  busy_time_ +=
+      std::max(scheduled_time - std::exchange(scheduled_time_, scheduled_time),
+               now - std::exchange(busy_sample_time_, now) - std::exchange(idle_time_, {}));
+  return busy_time_;
 }
 
 bool Worker::TryBeginMigration() {

@@ -66,6 +66,8 @@ class Worker {
   void PrioritizeFibers(absl::FunctionRef<void()> function);
   bool WaitForAdmission(TimePoint deadline);
   bool IsIdle();
+  // See Runtime::ReadWorkerBusyTime().
+  Duration ReadBusyTime();
   // Returns true at most once per interval, and only while the worker has a backlog.
   bool TryBeginMigration();
   // Any thread may call it.
@@ -134,6 +136,12 @@ class Worker {
   Duration slice_start_cpu_time_{};
   Duration cpu_sample_{};
   TimePoint cpu_sample_time_;
+  // The result of the last ReadBusyTime(), its time, and the kernel's count at that time.
+  Duration busy_time_{};
+  TimePoint busy_sample_time_;
+  Duration scheduled_time_{};
+  // In polls that may block, since `busy_sample_time_`.
+  Duration idle_time_{};
   std::atomic<bool> stopped_ = false;
 };
 
