@@ -112,7 +112,8 @@ class LoadBalancer {
     const bool sheds_load = overloaded_interval_count_ >= kOverloadIntervalCount;
     LoadProjection projection(percent, node_.membership.ListPeerLoads());
     const std::vector<NodeRef> targets = projection.ListTargets();
-    wake_assignments_.SetDefaultTargets(sheds_load ? targets : std::vector<NodeRef>());
+    wake_assignments_.SetTargets(sheds_load ? targets : std::vector<NodeRef>(),
+                                 projection.ListWakeShares());
     if (targets.empty()) return;
     const size_t returned_count = ReturnDatabases(projection, percent);
     if (sheds_load && returned_count == 0 &&

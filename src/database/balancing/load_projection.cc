@@ -9,6 +9,9 @@ namespace {
 constexpr double kMaxTargetPercent = 70;
 // Nodes that differ by less are balanced.
 constexpr double kMinDifferencePercent = 20;
+// A share of wakes grows from 0 to 1 over so many points. A wake's load lasts for many intervals,
+// so all or none of them would overshoot (journal/wakes-on-second-node.md).
+constexpr double kWakeShareRangePercent = 20;
 
 }  // namespace
 
@@ -16,14 +19,15 @@ LoadProjection::LoadProjection(double local_percent, const std::vector<PeerLoad>
     : local_percent_(local_percent) {
   for (const auto& [node, load] : peers) {
     if (load.utilization_percent >= kOverloadPercent) ++overloaded_count_;
-    if (load.accepts_databases)
-      targets_.push_back({node, static_cast<double>(load.utilization_percent)});
+    targets_.push_back(
+        {node, static_cast<double>(load.utilization_percent), load.accepts_databases});
   }
 }
 
 bool LoadProjection::CanMove(const Target& target, double percent) const {
-  return target.percent + percent <=
-         std::min(kMaxTargetPercent, local_percent_ - kMinDifferencePercent);
+  return target.accepts_databases &&
+         target.percent + percent <=
+             std::min(kMaxTargetPercent, local_percent_ - kMinDifferencePercent);
 }
 
 std::vector<NodeRef> LoadProjection::ListTargets() const {
@@ -34,8 +38,23 @@ std::vector<NodeRef> LoadProjection::ListTargets() const {
   return nodes;
 }
 
+std::vector<WakeShare> LoadProjection::ListWakeShares() const {
+  std::vector<WakeShare> shares;
+  for (const Target& target : targets_) {
+    const double margin_percent =
+        std::min({local_percent_ - (kOverloadPercent - kWakeShareRangePercent),
+                  local_percent_ - kMinDifferencePercent - target.percent,
+                  kMaxTargetPercent - target.percent});
+    const double fraction = std::clamp(margin_percent / kWakeShareRangePercent, 0.0, 1.0);
+    shares.push_back({target.node, target.accepts_databases ? fraction : 0});
+  }
+  return shares;
+}
+
 NodeRef LoadProjection::PlanMove(double percent) {
-  const auto target = std::ranges::min_element(targets_, {}, &Target::percent);
+  const auto target = std::ranges::min_element(targets_, {}, [](const Target& candidate) {
+    return std::pair(!candidate.accepts_databases, candidate.percent);
+  });
   return target != targets_.end() && PlanMoveTo(*target->node, percent) ? target->node : nullptr;
 }
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "cluster/membership.h"
+#include "database/primary/wake_assignments.h"
 
 namespace wakedb {
 
@@ -17,6 +17,8 @@ class LoadProjection {
 
   // Returns the nodes that can take a small database.
   std::vector<NodeRef> ListTargets() const;
+  // Returns each peer with the fraction that it should take of the wakes whose second node it is.
+  std::vector<WakeShare> ListWakeShares() const;
   // Returns the node that should take a database that causes `percent` of utilization, or null.
   NodeRef PlanMove(double percent);
   // Returns whether `node` should take such a database.
@@ -26,6 +28,7 @@ class LoadProjection {
   struct Target {
     NodeRef node;
     double percent = 0;
+    bool accepts_databases = false;
   };
 
   bool CanMove(const Target& target, double percent) const;

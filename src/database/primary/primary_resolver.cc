@@ -52,6 +52,18 @@ bool IsOnDisk(const NodeContext& node, const std::string& name) {
   return database && database->IsLocal();
 }
 
+// Returns the node to which a busy node has passed the wake, or null. The cached manifest is enough
+// evidence that the database sleeps: the assignee takes it from this node, and verifies it.
+NodeRef TryPassWake(const NodeContext& node, WakeAssignments& assignments,
+                    const std::string& name) {
+  NodeRef assignee = assignments.SelectSecondNode(name);
+  if (!assignee || !IsOnDisk(node, name)) return nullptr;
+  const auto cached = node.storage.GetManifestCache().FindManifest(name);
+  if (!cached || !IsClaimable(node, *cached)) return nullptr;
+  assignments.PassWake(name, assignee);
+  return assignee;
+}
+
 void DropDeletedDatabase(const NodeContext& node, DatabaseId database_id) {
   node.storage.DropCachedData(database_id);
   if (DiskCache* const disk = node.storage.GetDiskCache())
@@ -133,6 +145,10 @@ Result<PrimaryLocation> PrimaryResolver::RunResolution(const std::string& name, 
   // The local bucket has a hint, or else the database, which may have been relocated to it.
   catalog_.InvalidateLocation(name);
   ASSIGN_OR_RETURN(const RetainedClaims::ClaimRef claim, FindResumableClaim(name));
+  if (!claim && requester != Requester::kAdministration) {
+    if (NodeRef assignee = TryPassWake(node_, wake_assignments_, name))
+      return PrimaryLocation{.remote_node = std::move(assignee)};
+  }
   ASSIGN_OR_RETURN(const auto wake, PrepareWake(name, requester, arrival_time));
   wake->intent = intent;
   if (const auto stored =
