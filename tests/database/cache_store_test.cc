@@ -125,6 +125,17 @@ TEST(CacheStore, AFaultyBucketCostsOnlyABoundedWaitAndIsRepaired) {
   }
 }
 
+TEST(CacheStore, ANodeThatLacksCpuTimeKeepsReadingFromIt) {
+  RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
+    CachedItems items(cluster);
+    FillByMisses(items);
+    const std::string node_id = items.RankNodes()[0];
+    ASSERT_OK(cluster.ExecuteSql(node_id, {"SELECT max(id) FROM items"}));
+    items.CheckRowsWithoutCpuTime(node_id);
+    EXPECT_EQ(items.layer_get_count, 0);
+  });
+}
+
 TEST(CacheStore, KeepsADatabaseInUseAndExpiresAnUnusedOne) {
   RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
     CachedItems items(cluster);

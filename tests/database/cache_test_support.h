@@ -54,6 +54,25 @@ class CachedItems {
     EXPECT_TRUE(ReadRows(node_id, name) == expected_text_);
   }
 
+  // The same for 15 serial reads, while the node runs only once in 60 ms.
+  void CheckRowsWithoutCpuTime(const std::string& node_id) {
+    bool is_finished = false;
+    TaskGroup scheduler;
+    scheduler.SpawnTask([&] {
+      for (; !is_finished; SleepFor(50us)) {
+        cluster_.GetProcess(node_id).SetPaused(true);
+        SleepFor(60ms);
+        cluster_.GetProcess(node_id).SetPaused(false);
+      }
+    });
+    layer_get_count = pack_get_count = 0;
+    for (int id = 50; id < 3000; id += 200) {
+      const std::string sql = fmt::format("SELECT id, value FROM items WHERE id = {}", id);
+      EXPECT_EQ(cluster_.ExecuteSql(node_id, {sql}).value().GetInteger(), id);
+    }
+    is_finished = true;
+  }
+
   bool IsOnDisk(const std::string& node_id) const {
     return cluster_.GetDisk(node_id).GetAllocatedBytes() >= kMinBytes;
   }

@@ -144,6 +144,104 @@ TEST(PeerCache, AFaultyPeerCostsOnlyABoundedWait) {
   }
 }
 
+TEST(PeerCache, ANodeThatLacksCpuTimeKeepsReadingFromItsPeer) {
+  RunWithCluster(MakeOptions(/*replicates=*/false), [](TestCluster& cluster) {
+    CachedItems items(cluster);
+    const std::vector<std::string> node_ids = items.RankNodes();
+    MoveFileToLastNode(cluster, node_ids);
+    items.CheckRowsWithoutCpuTime(node_ids[0]);
+    EXPECT_EQ(items.layer_get_count, 0);
+    EXPECT_EQ(items.pack_get_count, 0);
+  });
+}
+
+TEST(PeerCache, TheRefillOfALostDiskYieldsToTheQueriesThatReadFromAPeer) {
+  TestClusterOptions options = MakeOptions(/*replicates=*/false);
+  options.database.storage.base_layer_bytes = 8 * kMiB;
+  RunWithCluster(options, [](TestCluster& cluster) {
+    CachedItems items(cluster);
+    ASSERT_OK(cluster.ExecuteSql("us-0", {"INSERT INTO items SELECT value, randomblob(3000) FROM "
+                                          "generate_series(3001, 30000)"}));
+    items.SetPolicy("us-0", kAlways);
+    items.Sleep("us-0");
+    SleepFor(30s);
+    const std::vector<std::string> node_ids = items.RankNodes();
+    MoveFileToLastNode(cluster, node_ids);
+    cluster.GetSimulation().SetLinkBandwidth(node_ids.back(), node_ids[0], 50'000'000);
+    items.layer_get_count = 0;
+    Duration max_latency{};
+    for (int index = 0; index < 200; ++index, SleepFor(10ms)) {
+      const int id = 3001 + index * 131;
+      const std::string sql = fmt::format("SELECT id, value FROM items WHERE id = {}", id);
+      const TimePoint start_time = GetTime();
+      EXPECT_EQ(cluster.ExecuteSql(node_ids[0], {sql}).value().GetInteger(), id);
+      if (index > 0) max_latency = std::max(max_latency, GetTime() - start_time);
+    }
+    EXPECT_LT(ToMilliseconds(max_latency), 15);
+    EXPECT_GT(cluster.GetDisk(node_ids[0]).GetAllocatedBytes(), 8 * kMiB);
+    SleepFor(10s);
+    EXPECT_GT(cluster.GetDisk(node_ids[0]).GetAllocatedBytes(), 87'000'000);
+    EXPECT_EQ(items.layer_get_count, 0);
+  });
+}
+
+TEST(PeerCache, ABusyNodePassesAShareOfItsWakesToTheirSecondCopies) {
+  struct Case {
+    double first_utilization;
+    double second_utilization;
+    int min_passed_count;
+    int max_passed_count;
+  };
+  for (const Case& expected :
+       {Case{0.55, 0, 0, 0}, Case{0.7, 0.2, 10, 30}, Case{0.7, 0.55, 0, 0}, Case{1, 0.2, 40, 40}}) {
+    SCOPED_TRACE(fmt::format("{} {}", expected.first_utilization, expected.second_utilization));
+    TestClusterOptions options = MakeOptions(/*replicates=*/true);
+    options.nodes_per_region = 4;
+    RunWithCluster(options, [&](TestCluster& cluster) {
+      CachedItems items(cluster);
+      const std::vector<std::string> node_ids = items.RankNodes();
+      std::vector<std::string> names;
+      for (int index = 0; names.size() < 40; ++index) {
+        const std::string name = fmt::format("fork-{}", index);
+        if (items.RankNodes(name) != node_ids) continue;
+        names.push_back(name);
+        ASSERT_OK(cluster.CallAdministration("us-0", &Administration::ForkDatabase, name,
+                                             ForkSource{"db"},
+                                             DatabaseSettings{.cache_policy = kAlways}));
+      }
+      SleepFor(40s);
+      cluster.GetProcess(node_ids[0]).SetCpuUtilization(expected.first_utilization);
+      cluster.GetProcess(node_ids[1]).SetCpuUtilization(expected.second_utilization);
+      SleepFor(5s);
+      cluster.GetBucket("us").SetProfile("local");
+      int page_get_count = 0;
+      cluster.GetBucket("us").SetInterceptor(
+          [&](const InterceptedRequest& request, RequestBehavior& behavior) {
+            behavior.first_byte_delay = 100ms;
+            page_get_count += request.operation == StoreOperation::kGet &&
+                              (request.key.contains("layers/") || request.key.contains("packs/"));
+          });
+      std::map<std::string, int> wake_counts;
+      Duration max_latency{};
+      for (const std::string& name : names) {
+        const TimePoint start_time = GetTime();
+        ASSERT_OK_AND_ASSIGN(
+            const QueryResult write,
+            TestCluster::Client(cluster, node_ids[0], name).ExecuteSql({kInsertItem}));
+        max_latency = std::max(max_latency, GetTime() - start_time);
+        ++wake_counts[write.response.node_id];
+      }
+      EXPECT_GE(wake_counts[node_ids[1]], expected.min_passed_count);
+      EXPECT_LE(wake_counts[node_ids[1]], expected.max_passed_count);
+      EXPECT_EQ(wake_counts[node_ids[0]] + wake_counts[node_ids[1]], 40);
+      // One request to the store, as on the first node.
+      EXPECT_LT(ToMilliseconds(max_latency), 150);
+      EXPECT_EQ(page_get_count, 0);
+      cluster.GetBucket("us").SetInterceptor(nullptr);
+    });
+  }
+}
+
 TEST(PeerCache, APeerDropsALayerThatItsReaderFoundDamaged) {
   RunWithCluster(MakeOptions(/*replicates=*/false), [](TestCluster& cluster) {
     CachedItems items(cluster);

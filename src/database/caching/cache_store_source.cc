@@ -52,13 +52,14 @@ class CacheStoreSource final : public BlockSource,
     lock.unlock();
     if (!store_.GetHealth().AdmitRequest()) return false;
 
-    const TimePoint start_time = GetTime();
-    Result<std::string> bytes = store_.GetBucket().ReadRange(
-        database_id, {fingerprint, layer.size_bytes, layer.id.database_id}, range,
-        {.deadline = start_time + SourceHealth::GetReadTimeout(range.size),
-         .tenant = database_id.low,
-         .is_steady_state = true});
-    store_.GetHealth().RecordRequest(start_time, range.size, bytes.has_value());
+    const CachedObjectInfo info{fingerprint, layer.size_bytes, layer.id.database_id};
+    Result<std::string> bytes = store_.GetHealth().RunRequest(
+        range.size, SourceHealth::GetReadTimeout(range.size), current_work_tag,
+        [&bucket = store_.GetBucket(), database_id, info, range](TimePoint deadline) {
+          return bucket.ReadRange(
+              database_id, info, range,
+              {.deadline = deadline, .tenant = database_id.low, .is_steady_state = true});
+        });
     const SourceMetrics& metrics = GetMetrics();
     const bool has_answer = bytes.has_value();
     const bool is_miss = has_answer && bytes->empty();
@@ -144,10 +145,12 @@ class CacheStoreSource final : public BlockSource,
 
   // These take `mutex_`.
   void ReadDirectory(DatabaseId database_id) {
-    const TimePoint start_time = GetTime();
-    Result<CacheDirectoryObject> directory = store_.GetBucket().ReadDirectory(
-        database_id, {.deadline = start_time + kDirectoryTimeout, .tenant = database_id.low});
-    store_.GetHealth().RecordRequest(start_time, 0, directory.has_value());
+    Result<CacheDirectoryObject> directory = store_.GetHealth().RunRequest(
+        0, kDirectoryTimeout, current_work_tag,
+        [&bucket = store_.GetBucket(), database_id](TimePoint deadline) {
+          return bucket.ReadDirectory(database_id,
+                                      {.deadline = deadline, .tenant = database_id.low});
+        });
     const std::lock_guard lock(mutex_);
     is_reading_directory_ = false;
     directory_read_.NotifyAll();

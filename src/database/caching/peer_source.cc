@@ -5,7 +5,7 @@
 #include <list>
 
 #include "database/caching/cache_messages.h"
-#include "storage/cache/copy_policy.h"
+#include "storage/cache/disk_cache.h"
 #include "storage/layer_key.h"
 
 namespace wakedb {
@@ -22,6 +22,8 @@ constexpr uint64_t kMinLargeReadBytes = 128 * kKiB;
 constexpr Duration kMaxPermitWait = 100ms;
 // A bulk read waits behind the peer's queries.
 constexpr Duration kBulkReadTimeout = 500ms;
+// The replies to queries' reads wait behind a bulk reply, for 1 ms on a link of 1 Gbit/s.
+constexpr uint64_t kMaxBulkReadBytes = 128 * kKiB;
 // A miss costs about a tenth of the CPU time and latency that a hit saves.
 constexpr int kMissesPerHit = 4;
 constexpr int kInitialMissCredit = 16;
@@ -44,9 +46,13 @@ class PeerSource final : public BlockSource, public std::enable_shared_from_this
 
   void WaitForLookup() override {
     std::unique_lock lock(mutex_);
-    if (!lookup_deadline_) StartLookup();
-    answered_.WaitUntil(lock, *lookup_deadline_, [&] {
-      return pending_count_ == 0 || std::ranges::any_of(holders_, &Holder::is_near);
+    if (!std::exchange(has_started_lookup_, true)) StartLookup();
+    const auto is_finished = [&] {
+      return has_lookup_wait_ended_ || pending_count_ == 0 ||
+             std::ranges::any_of(holders_, &Holder::is_near);
+    };
+    has_lookup_wait_ended_ |= !WaitExcludingLocalDelay(kLookupWait, [&](TimePoint deadline) {
+      return answered_.WaitUntil(lock, deadline, is_finished);
     });
   }
 
@@ -95,12 +101,12 @@ class PeerSource final : public BlockSource, public std::enable_shared_from_this
     // The misses that reads of partial layers may still cause.
     int miss_credit = kInitialMissCredit;
     TimePoint resume_time = TimePoint::min();
+    TimePoint bulk_resume_time = TimePoint::min();
     absl::flat_hash_set<uint64_t> failed_layers;
   };
 
   // These need `mutex_`.
   void StartLookup() {
-    lookup_deadline_ = GetTime() + kLookupWait;
     if (visit_ && visit_->policy == DatabaseCachePolicy::kNever) return;
     for (CachePeer& peer : peers_.RankNodes(name_)) {
       if (!peer.is_callable || !peer.health->AdmitRequest()) continue;
@@ -128,12 +134,20 @@ class PeerSource final : public BlockSource, public std::enable_shared_from_this
     holder.is_near = holder.is_usable && IsNearlyComplete(stored_bytes, total_bytes);
   }
 
+  // An untagged fiber does not wait behind queries.
+  Result<std::string> SendTimedRequest(const CachePeer& peer, CacheRequest request,
+                                       uint64_t size_bytes, Duration timeout) const {
+    return peer.health->RunRequest(
+        size_bytes, timeout, WorkTag(),
+        [&node = node_, target = peer.node, request = std::move(request)](TimePoint deadline) {
+          return SendCacheRequest(node, *target, request, deadline);
+        });
+  }
+
   void AskPeer(const CachePeer& peer, bool takes_manifest) {
-    const TimePoint start_time = GetTime();
-    const auto reply = SendCacheRequest(node_, *peer.node, CacheLookup{name_, takes_manifest},
-                                        start_time + kLookupTimeout);
+    const auto reply =
+        SendTimedRequest(peer, CacheLookup{name_, takes_manifest}, 0, kLookupTimeout);
     auto inventory = DeserializeValue<CacheInventory>(reply.value_or(""), "cache inventory");
-    peer.health->RecordRequest(start_time, 0, inventory.has_value());
     const std::lock_guard lock(mutex_);
     if (inventory && !inventory->manifest.empty()) {
       auto manifest = DecodeObject<Manifest>(std::exchange(inventory->manifest, {}), name_);
@@ -146,6 +160,17 @@ class PeerSource final : public BlockSource, public std::enable_shared_from_this
     answered_.NotifyAll();
   }
 
+  // Needs `mutex_`.
+  bool AdmitRead(const Holder& holder, SourceReadKind kind) const {
+    SourceHealth& health = *holder.peer.health;
+    // It is not timed, so it must not take the turn of a read that could detect a recovery.
+    if (kind == SourceReadKind::kBulk)
+      return !holder.IsPaused() && GetTime() >= holder.bulk_resume_time && health.IsHealthy();
+    // Also if the read is not admitted, because copies may be what has made the peer seem slow.
+    node_.storage.GetDiskCache()->GetCopyPacer().RecordPeerRead(health.GetMeanLatency());
+    return !holder.IsPaused() && health.AdmitRequest();
+  }
+
   // Prefers a complete copy of the layer. Each bit of `tried_mask` stands for one holder.
   Holder* SelectHolder(uint64_t fingerprint, SourceReadKind kind, uint32_t& tried_mask) {
     const std::lock_guard lock(mutex_);
@@ -155,8 +180,7 @@ class PeerSource final : public BlockSource, public std::enable_shared_from_this
         const bool may_hit = needs_complete
                                  ? holder.HasCompleteLayer(fingerprint)
                                  : holder.miss_credit > 0 && holder.HasPartialLayer(fingerprint);
-        if (holder.is_usable && may_hit && (tried_mask & bit) == 0 && !holder.IsPaused() &&
-            holder.peer.health->AdmitRequest()) {
+        if (holder.is_usable && may_hit && (tried_mask & bit) == 0 && AdmitRead(holder, kind)) {
           tried_mask |= bit;
           return &holder;
         }
@@ -192,7 +216,8 @@ class PeerSource final : public BlockSource, public std::enable_shared_from_this
 
     const std::lock_guard lock(mutex_);
     if (!has_answer) {
-      holder.resume_time = GetTime() + kErrorPause;
+      (kind == SourceReadKind::kBulk ? holder.bulk_resume_time : holder.resume_time) =
+          GetTime() + kErrorPause;
     } else if (holder.HasPartialLayer(layer.fingerprint)) {
       holder.miss_credit =
           is_hit ? std::min(holder.miss_credit + kMissesPerHit, 1024) : holder.miss_credit - 1;
@@ -208,20 +233,15 @@ class PeerSource final : public BlockSource, public std::enable_shared_from_this
                                  ByteRange range, bool is_bulk) const {
     std::string bytes;
     while (bytes.size() < range.size) {
+      const uint64_t max_bytes = is_bulk ? kMaxBulkReadBytes : CacheRead::kMaxBytes;
       const CacheRead request{holder.inventory.database_id, layer, range.offset + bytes.size(),
-                              std::min(range.size - bytes.size(), CacheRead::kMaxBytes), is_bulk};
-      // An untagged fiber does not wait behind queries. A node that counted that wait against the
-      // peer would turn to the store, which takes more CPU time, just when it has none.
-      Result<std::string> part = RunOnWorker(GetRuntime().GetWorkerIndex(), WorkTag(), [&] {
-        const TimePoint start_time = GetTime();
-        const Duration timeout =
-            is_bulk ? kBulkReadTimeout : SourceHealth::GetReadTimeout(request.size);
-        Result<std::string> reply =
-            SendCacheRequest(node_, *holder.peer.node, request, start_time + timeout);
-        if (!is_bulk || !reply)
-          holder.peer.health->RecordRequest(start_time, request.size, reply.has_value());
-        return reply;
-      });
+                              std::min(range.size - bytes.size(), max_bytes), is_bulk};
+      // The peer's background class serves a bulk read, so its latency says nothing about others.
+      Result<std::string> part =
+          is_bulk
+              ? SendCacheRequest(node_, *holder.peer.node, request, GetTime() + kBulkReadTimeout)
+              : SendTimedRequest(holder.peer, request, request.size,
+                                 SourceHealth::GetReadTimeout(request.size));
       RETURN_IF_ERROR(part);
       if (part->size() != request.size) return std::string();
       bytes = bytes.empty() ? *std::move(part) : std::move(bytes) + *part;
@@ -237,7 +257,8 @@ class PeerSource final : public BlockSource, public std::enable_shared_from_this
   ConditionVariable answered_;
   std::optional<Visit> visit_;
   std::optional<VersionedManifest> manifest_;
-  std::optional<TimePoint> lookup_deadline_;
+  bool has_started_lookup_ = false;
+  bool has_lookup_wait_ended_ = false;
   size_t pending_count_ = 0;
   // In the order of their answers. Elements keep their address.
   std::list<Holder> holders_;

@@ -14,6 +14,8 @@ constexpr Duration kLoadTimeout = 50ms;
 // After this long behind its database's other reads, a read is faster from the store.
 constexpr Duration kMaxReadQueueTime = 200ms;
 constexpr uint64_t kMinLargeReadBytes = 64 * kKiB;
+constexpr Duration kMinCopyRetryDelay = 1s;
+constexpr Duration kMaxCopyRetryDelay = 1min;
 // Ranks a first visit below any hit of the last weeks, and the first visits by their age.
 constexpr double kFirstVisitHitCount = 0x1p-20;
 // A smaller change of rank is not worth writing the header.
@@ -434,7 +436,9 @@ Result<size_t> CachedDatabase::SaveChanges() {
 // database.
 std::optional<CachedDatabase::LayerCopy> CachedDatabase::SelectCopy() {
   std::unique_lock lock(mutex_);
-  if (!snapshot_ || !file_.IsLoaded() || has_failed_copy_ || !IsReturning()) return std::nullopt;
+  if (!snapshot_ || !file_.IsLoaded() || has_failed_copy_ || GetTime() < copy_retry_time_ ||
+      !IsReturning())
+    return std::nullopt;
   std::shared_ptr<const StoredSnapshot> snapshot = snapshot_;
   lock.unlock();
   Inventory inventory = ListLayers(std::move(snapshot));
@@ -499,6 +503,16 @@ void CachedDatabase::FinishCopy(const LayerCopy& copy, bool has_succeeded) {
     }
   }
   RecordActivity();
+}
+
+void CachedDatabase::RecordDownload(bool has_succeeded) {
+  const std::lock_guard lock(mutex_);
+  if (has_succeeded) {
+    copy_retry_delay_ = {};
+  } else if (GetTime() >= copy_retry_time_) {
+    copy_retry_delay_ = std::clamp(2 * copy_retry_delay_, kMinCopyRetryDelay, kMaxCopyRetryDelay);
+    copy_retry_time_ = GetTime() + AddJitter(copy_retry_delay_);
+  }
 }
 
 Status CachedDatabase::EvictFile(TimePoint deadline) {

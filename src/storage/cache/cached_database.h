@@ -113,6 +113,8 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
   // Returns false if the layer is being copied already. FinishCopy() must follow.
   bool BeginCopy(const LayerCopy& copy);
   void FinishCopy(const LayerCopy& copy, bool has_succeeded);
+  // Each consecutive failure to download a layer doubles the delay before the next copy.
+  void RecordDownload(bool has_succeeded);
   // Removes the file. Its hits count as misses, so it can return once it outranks others. Suspends.
   Status EvictFile(TimePoint deadline);
   // Also forgets the database, and keeps nothing before the next BeginVisit(). Suspends.
@@ -162,6 +164,8 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
   bool keeps_first_visit_ ABSL_GUARDED_BY(mutex_) = false;
   // A copy is repeated only after another miss or snapshot.
   bool has_failed_copy_ ABSL_GUARDED_BY(mutex_) = false;
+  Duration copy_retry_delay_ ABSL_GUARDED_BY(mutex_){};
+  TimePoint copy_retry_time_ ABSL_GUARDED_BY(mutex_) = TimePoint::min();
   // The fingerprint of the last IndexBundle that it has tried to build.
   uint64_t attempted_bundle_ ABSL_GUARDED_BY(mutex_) = 0;
   // These are by fingerprint.

@@ -263,15 +263,20 @@ Status DatabaseCacheFile::AppendObject(const CachedObjectInfo& info,
     return WriteParts(file_offset + offset, std::array{std::string_view(bytes)});
   };
   Status status;
-  for (uint64_t offset = 0; status && offset < info.size_bytes; offset += kChunkBytes)
-    status = append_chunk(offset);
+  uint64_t copied_bytes = 0;
+  while (copied_bytes < info.size_bytes && (status = append_chunk(copied_bytes)))
+    copied_bytes = std::min(copied_bytes + kChunkBytes, info.size_bytes);
   const std::lock_guard lock(mutex_);
   if (generation != generation_) return status;
-  if (status) {
+  const ExtentMap::Object* const stored = extents_.FindObject(info.fingerprint);
+  if (!status && stored != nullptr && copied_bytes <= stored->CountStoredBytes()) copied_bytes = 0;
+  if (copied_bytes > 0) {
     extents_.EraseObject(info.fingerprint, freed_ranges_);
-    extents_.AddExtent(info, {0, info.size_bytes, file_offset});
-  } else {
-    freed_ranges_.push_back({file_offset, RoundUpToSector(info.size_bytes)});
+    extents_.AddExtent(info, {0, copied_bytes, file_offset});
+  }
+  if (!status) {
+    freed_ranges_.push_back(
+        {file_offset + copied_bytes, RoundUpToSector(info.size_bytes) - copied_bytes});
   }
   has_changed_ = true;
   return status;

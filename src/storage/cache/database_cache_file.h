@@ -77,7 +77,8 @@ class DatabaseCacheFile {
   // These need IsLoaded().
   // Stores the queued ranges that the file lacks, with one write.
   Status AppendQueuedWrites();
-  // Stores a whole object in one extent, which replaces its others.
+  // Stores a whole object in one extent, which replaces its others. After a failure, so do the
+  // chunks before it if they are more than the file had.
   Status AppendObject(const CachedObjectInfo& info, const ChunkSource& read_chunk);
   // Writes the header if the content has changed or if `has_new_summary`, and returns its size. It
   // discards freed sectors one call later, when no read of them is running.

@@ -405,7 +405,6 @@ bool DiskCache::CopyLayer(CachedDatabase& database, const CachedDatabase::LayerC
   if (!reservation) return false;
   bool has_source_failed = false;
   const auto download_chunk = [&](ByteRange range) {
-    PaceCopy(range.size);
     Result<std::string> bytes;
     // Like the store's bytes, they are verified when they are read.
     const auto keep_bytes = [&](std::string fetched) {
@@ -415,6 +414,10 @@ bool DiskCache::CopyLayer(CachedDatabase& database, const CachedDatabase::LayerC
     if (copy.block_source && copy.block_source->ReadLayer(layer, DescribeLayer(layer).fingerprint,
                                                           range, SourceReadKind::kBulk, keep_bytes))
       return bytes;
+    if (copy.store->IsOverloaded()) {
+      has_source_failed = true;
+      return Result<std::string>(MakeError(ErrorCode::kOverloaded, "the store is overloaded"));
+    }
     bytes = DownloadLayerRange(*copy.store, database.GetId(), layer.id, range,
                                {.deadline = GetTime() + kCopyRequestTimeout,
                                 .priority = StorePriority::kBackground,
@@ -422,7 +425,15 @@ bool DiskCache::CopyLayer(CachedDatabase& database, const CachedDatabase::LayerC
     has_source_failed = !bytes;
     return bytes;
   };
-  const Status copied = database.GetFile().AppendObject(DescribeLayer(layer), download_chunk);
+  const auto read_chunk = [&](ByteRange range) -> Result<std::string> {
+    PaceCopy(range.size);
+    // What an earlier attempt has copied.
+    if (auto bytes = database.GetFile().ReadRange(DescribeLayer(layer).fingerprint, range))
+      return *std::move(bytes);
+    return copy_pacer_.RunDownload([&] { return download_chunk(range); });
+  };
+  const Status copied = database.GetFile().AppendObject(DescribeLayer(layer), read_chunk);
+  if (copied || has_source_failed) database.RecordDownload(!has_source_failed);
   if (copied) {
     GetDiskCacheMetrics().copied_bytes.Increment(layer.size_bytes);
   } else if (!has_source_failed && !copied.HasError(ErrorCode::kFenced)) {

@@ -2,6 +2,7 @@
 
 #include "storage/cache/cache_catalog.h"
 #include "storage/cache/cached_database.h"
+#include "storage/cache/copy_pacer.h"
 #include "storage/storage_engine.h"
 
 namespace wakedb {
@@ -40,6 +41,7 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
   // Whether a copy of this size and rank would be admitted now.
   bool HasSpaceForCopy(uint64_t size_bytes, CacheRank rank, DatabaseId requester_id);
   size_t CountQueuedCopies();
+  CopyPacer& GetCopyPacer() { return copy_pacer_; }
 
   // Fails if the file is still there at `deadline`. The removal then continues.
   Status EraseDatabase(DatabaseId database_id, TimePoint deadline);
@@ -91,6 +93,7 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
   const size_t copy_concurrency_;
   const ObjectStore* local_store_ = nullptr;
   WriteBudget write_budget_;
+  CopyPacer copy_pacer_;
   std::atomic<bool> is_started_ = false;
   // Whether the workers' recent utilization is high.
   std::atomic<bool> is_busy_ = false;
