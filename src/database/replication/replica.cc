@@ -10,6 +10,8 @@ namespace {
 
 // A replica that lacks more than this is stalled, not merely one round trip behind.
 constexpr Duration kMaxAwaitedShortfall = 400ms;
+// A read with a looser bound, or none, demands sweeps as one with this bound does.
+constexpr Duration kMaxSweptBound = 4s;
 // Several serial fetches from the most distant bucket.
 constexpr Duration kSnapshotRetention = 3s;
 
@@ -100,11 +102,25 @@ bool Replica::WaitUntilFreshEnough(const ActiveQuery& query) {
                                     freshness.min_token->lsn <= applied_lsn_);
   };
   const auto is_satisfied = [&] { return has_token() && IsFreshEnough(query); };
-  if (is_satisfied()) return true;
+  if (is_satisfied()) {
+    const Duration bound =
+        std::min(freshness.max_staleness.value_or(kMaxSweptBound), kMaxSweptBound);
+    if (sweeps_on_demand_ && fresh_as_of_.load() < query.arrival_time - bound / 2) {
+      const std::lock_guard lock(mutex_);
+      RecordDemand();
+    }
+    return true;
+  }
 
   std::unique_lock lock(mutex_);
-  has_demand_ = true;
-  demanded_.NotifyAll();
+  RecordDemand();
+  if (const TimePoint now = GetTime(); now < sweep_wait_deadline_) {
+    progressed_.WaitUntil(
+        lock,
+        std::min({sweep_wait_deadline_, now + kMaxSweepWait, now + (query.deadline - now) / 2}),
+        [&] { return is_satisfied() || GetTime() >= sweep_wait_deadline_; });
+    if (is_satisfied()) return true;
+  }
   const TimePoint fresh_as_of = fresh_as_of_;
   if (!is_subscribed_) {
     // F7: if only the sender's clock demands a newer proof, the primary may be unable to answer.
@@ -133,10 +149,21 @@ bool Replica::WaitUntilFreshEnough(const ActiveQuery& query) {
   return shortfall <= kMaxAwaitedShortfall && progressed_.WaitUntil(lock, deadline, is_satisfied);
 }
 
-void Replica::WaitForDemand(TimePoint deadline) {
+void Replica::RecordDemand() {
+  has_demand_ = true;
+  demanded_.NotifyAll();
+}
+
+void Replica::SetSweepWaitDeadline(TimePoint deadline) {
+  const std::lock_guard lock(mutex_);
+  sweep_wait_deadline_ = deadline;
+  progressed_.NotifyAll();
+}
+
+bool Replica::WaitForDemand(TimePoint deadline) {
   std::unique_lock lock(mutex_);
   demanded_.WaitUntil(lock, deadline, [&] { return has_demand_ || is_closed_; });
-  has_demand_ = false;
+  return std::exchange(has_demand_, false);
 }
 
 void Replica::ReleaseOldSnapshots() {

@@ -59,8 +59,15 @@ class Replica final : public DatabaseCopy {
   // F5, F6: whether the applied state satisfies the query, after a wait that is no longer than
   // forwarding it would take.
   bool WaitUntilFreshEnough(const ActiveQuery& query);
-  // Returns once a query has found the replica too old since the last call, or at `deadline`.
-  void WaitForDemand(TimePoint deadline);
+  // Returns true once a query has found the replica too old since the last call, or false at
+  // `deadline`.
+  bool WaitForDemand(TimePoint deadline);
+  // While the feed sweeps the log only on demand, a read also demands a sweep once half of its
+  // bound has passed.
+  void SetSweepsOnDemand(bool is_on_demand) { sweeps_on_demand_ = is_on_demand; }
+  // Until `deadline`, a read that finds the replica too old waits for the sweep that it demands.
+  void SetSweepWaitDeadline(TimePoint deadline);
+  static constexpr Duration kMaxSweepWait = 2s;
 
   // Only for the fiber that feeds the replica.
   Usage GetUnreportedUsage() const { return GetLocalUsage() - reported_usage_; }
@@ -76,6 +83,12 @@ class Replica final : public DatabaseCopy {
     return true;
   }
   bool IsClosed() const { return is_closed_; }
+  // Also delays the start of its successor.
+  void CloseAfterFailure() {
+    has_failed_ = true;
+    Close();
+  }
+  bool HasFailed() const { return has_failed_; }
   // Closes the replica to free its log tail, which also delays the start of its successor.
   void CloseForMemory();
   bool IsClosedForMemory() const { return is_closed_for_memory_; }
@@ -94,6 +107,8 @@ class Replica final : public DatabaseCopy {
     return query.AcceptsFreshTime(fresh_as_of, proof_expiry_);
   }
   void NotifyProgress();
+  // Needs `mutex_`.
+  void RecordDemand();
 
   const std::shared_ptr<RowidPool> rowid_pool_ =
       std::make_shared<RowidPool>(GetNode(), GetName(), GetId());
@@ -105,7 +120,9 @@ class Replica final : public DatabaseCopy {
   std::atomic<bool> is_subscribed_ = false;
   std::atomic<TimePoint> forward_resume_time_ = TimePoint::min();
   std::atomic<TimePoint> next_optional_forward_time_ = TimePoint::min();
+  std::atomic<bool> sweeps_on_demand_ = false;
   std::atomic<bool> is_closed_ = false;
+  std::atomic<bool> has_failed_ = false;
   std::atomic<bool> is_closed_for_memory_ = false;
   Usage reported_usage_;
 
@@ -113,6 +130,7 @@ class Replica final : public DatabaseCopy {
   ConditionVariable progressed_;
   ConditionVariable demanded_;
   bool has_demand_ = false;
+  TimePoint sweep_wait_deadline_ = TimePoint::min();
   std::function<void()> request_probe_;
   // The last snapshot before each recent base, with its expiry time. They keep the records that
   // update a page whose fetch from the distant bucket outlasts a flush.

@@ -4,6 +4,7 @@
 #include "database/common/admission_controller.h"
 #include "database/common/region_restriction.h"
 #include "database/takeover/inherited_tail.h"
+#include "runtime/backoff.h"
 
 namespace wakedb {
 namespace {
@@ -12,9 +13,19 @@ namespace {
 constexpr Duration kMinRefreshInterval = 50ms;
 // Without demand, the replica of a sleeping database notices a wake or a deletion within this time.
 constexpr Duration kMaxRefreshInterval = 5s;
-// The successor of a replica that was closed for memory receives the whole log tail again.
+// While it waits for demand, a replica that is cut off tests so often whether it can subscribe.
+constexpr Duration kReconnectInterval = 250ms;
+// After an error that may be transient.
+constexpr Duration kMaxRetryDelay = 1s;
+// The successor of a replica that has failed or was closed for memory fetches the wake packs and
+// receives the whole log tail again.
 constexpr Duration kRestartDelay = 10s;
 constexpr uint64_t kMinReservedReadBytes = 32 * kKiB;
+
+// Whether the database has changed or is gone, which is no failure of its replica.
+bool IsObsolete(const Status& status) {
+  return status.HasError(ErrorCode::kPreconditionFailed) || status.HasError(ErrorCode::kNotFound);
+}
 
 }  // namespace
 
@@ -26,16 +37,21 @@ void ReplicaManager::StartReplica(const std::string& name, bool is_hot) {
   feed->is_hot = is_hot;
   if (feeds_.InsertEntry(name, feed) != feed) return;
   SpawnFiber([this, name, feed] {
-    RunFeed(name, *feed);
-    EndFeed(name, feed);
+    const Status outcome = RunFeed(name, *feed);
+    EndFeed(name, feed, outcome);
   });
 }
 
-void ReplicaManager::EndFeed(const std::string& name, const std::shared_ptr<Feed>& feed) {
+void ReplicaManager::EndFeed(const std::string& name, const std::shared_ptr<Feed>& feed,
+                             const Status& outcome) {
   const bool delays_restart = feed->replica && feed->replica->IsClosedForMemory();
   const TimePoint restart_time = GetTime() + kRestartDelay;
   const bool erases_copies = feed->erases_copies;
-  if (feed->is_disallowed) retry_times_.StoreHint(name, restart_time);
+  if (feed->is_disallowed || (feed->replica && feed->replica->HasFailed())) {
+    retry_times_.StoreHint(name, restart_time);
+  } else if (!feed->replica && !IsObsolete(outcome)) {
+    retry_times_.StoreHint(name, GetTime() + AddJitter(kMaxRetryDelay));
+  }
   replicas_.EraseEntry(name, feed->replica);
   if (!delays_restart) feeds_.EraseEntry(name, feed);
   if (!feed->replica) return;
@@ -49,13 +65,23 @@ void ReplicaManager::EndFeed(const std::string& name, const std::shared_ptr<Feed
   feeds_.EraseEntry(name, feed);
 }
 
-void ReplicaManager::RunFeed(const std::string& name, Feed& feed) {
+Status ReplicaManager::RunFeed(const std::string& name, Feed& feed) {
   Status status = RefreshManifest(name, feed);
   TimePoint checkpoint_time = GetTime();
-  while (feed.replica && !feed.replica->IsClosed()) {
+  const Backoff initial_backoff(kMaxRetryDelay, kMinRefreshInterval);
+  for (Backoff backoff = initial_backoff; feed.replica && !feed.replica->IsClosed();) {
     const TimePoint start_time = GetTime();
-    status = status ? AdvanceReplica(name, feed) : RefreshManifest(name, feed);
-    if (!status && !IsRetryable(status.error().code)) feed.replica->Close();
+    const bool is_advancing = status.has_value();
+    status = is_advancing ? AdvanceReplica(name, feed) : RefreshManifest(name, feed);
+    if (status) {
+      if (is_advancing) backoff = initial_backoff;
+    } else if (IsRetryable(status.error().code)) {
+      backoff.WaitBeforeRetry();
+    } else if (IsObsolete(status)) {
+      feed.replica->Close();
+    } else {
+      feed.replica->CloseAfterFailure();
+    }
     // A replica can serve a sleeping database indefinitely, with no primary to report to.
     if (!feed.manifest.owner && start_time - checkpoint_time >= kUsageCheckpointInterval) {
       checkpoint_time = start_time;
@@ -65,6 +91,7 @@ void ReplicaManager::RunFeed(const std::string& name, Feed& feed) {
     }
     SleepUntil(start_time + kMinRefreshInterval);
   }
+  return status;
 }
 
 Status ReplicaManager::RefreshManifest(const std::string& name, Feed& feed) {
@@ -106,6 +133,7 @@ Status ReplicaManager::RefreshManifest(const std::string& name, Feed& feed) {
 Status ReplicaManager::AdvanceReplica(const std::string& name, Feed& feed) {
   const std::optional<Owner>& owner = feed.manifest.owner;
   if (!owner) {
+    feed.replica->SetSweepsOnDemand(false);
     feed.replica->WaitForDemand(GetTime() + kMaxRefreshInterval);
     return RefreshManifest(name, feed);
   }
@@ -115,6 +143,8 @@ Status ReplicaManager::AdvanceReplica(const std::string& name, Feed& feed) {
     // Once cut off, it keeps following the store while the connection is attempted.
     if (owner_node && (!feed.follower || subscriber_.IsConnected(*owner_node))) {
       feed.follower.reset();
+      feed.replica->SetSweepsOnDemand(false);
+      feed.replica->SetSweepWaitDeadline(TimePoint::min());
       feed.replica->GetRowidPool().SetOwner(*owner_node);
       const Status followed =
           subscriber_.FollowOwner(*owner_node, feed.manifest.epoch, feed.replica);
@@ -125,8 +155,33 @@ Status ReplicaManager::AdvanceReplica(const std::string& name, Feed& feed) {
   if (!feed.follower) {
     feed.follower = GetFollower(*owner);
     feed.pending_sweep_time.reset();
+    feed.next_sweep_time = TimePoint::min();
   }
-  return SweepStream(name, feed);
+  if (node_.options.replicate_through_store) return SweepStream(name, feed);
+
+  // A sweep takes about 65 GETs, from a bucket whose slowness may be what has ended the channel.
+  if (!WaitForSweepDemand(feed)) return {};
+  const TimePoint previous_fresh_time = feed.replica->GetFreshTime();
+  const Status swept = SweepStream(name, feed);
+  const bool has_proof = feed.replica->GetFreshTime() > previous_fresh_time;
+  feed.next_sweep_time =
+      has_proof && !feed.pending_sweep_time ? GetTime() + kMaxRefreshInterval : TimePoint::min();
+  if (!swept || has_proof || !feed.follower) feed.replica->SetSweepWaitDeadline(TimePoint::min());
+  return swept;
+}
+
+bool ReplicaManager::WaitForSweepDemand(Feed& feed) {
+  Replica& replica = *feed.replica;
+  replica.SetSweepsOnDemand(true);
+  if (!replica.WaitForDemand(TimePoint::min()) && GetTime() < feed.next_sweep_time) {
+    // Without this pause, a read would find a fresh replica.
+    replica.SetSweepWaitDeadline(kNoDeadline);
+    feed.is_paused = true;
+    if (!replica.WaitForDemand(GetTime() + kReconnectInterval)) return false;
+  }
+  if (std::exchange(feed.is_paused, false))
+    replica.SetSweepWaitDeadline(GetTime() + Replica::kMaxSweepWait);
+  return true;
 }
 
 // F4.

@@ -47,12 +47,18 @@ class ReplicaManager {
     // When the last sweep of `follower` began, if it meets F4 once the replica reaches the snapshot
     // in `manifest` through the log.
     std::optional<TimePoint> pending_sweep_time;
+    // Before this time, `follower` sweeps only for a read.
+    TimePoint next_sweep_time = TimePoint::min();
+    bool is_paused = false;
   };
 
-  void RunFeed(const std::string& name, Feed& feed);
-  void EndFeed(const std::string& name, const std::shared_ptr<Feed>& feed);
+  // Returns the last outcome.
+  Status RunFeed(const std::string& name, Feed& feed);
+  void EndFeed(const std::string& name, const std::shared_ptr<Feed>& feed, const Status& outcome);
   Status RefreshManifest(const std::string& name, Feed& feed);
   Status AdvanceReplica(const std::string& name, Feed& feed);
+  // Returns false after a short wait if no sweep is due.
+  static bool WaitForSweepDemand(Feed& feed);
   Status SweepStream(const std::string& name, Feed& feed);
   std::shared_ptr<StreamFollower> GetFollower(const Owner& owner);
 
@@ -62,7 +68,8 @@ class ReplicaManager {
   UsageReporter usage_reporter_;
   NameTable<Feed> feeds_;
   NameTable<Replica> replicas_;
-  // Until when a database that does not allow this region gets no further attempt.
+  // Until when a database gets no further attempt, after a failure or if it does not allow this
+  // region.
   HintCache<TimePoint> retry_times_;
 
   const std::shared_ptr<ChunkBudget> chunk_budget_ =

@@ -19,6 +19,8 @@ constexpr size_t kMaxUpdateBytes = 128 * kMiB;
 constexpr Duration kMinProbeGap = 1ms;
 constexpr Duration kProbeGapPerSubscription = 2us;
 constexpr Duration kUsageReportInterval = 1s;
+// Above the time between an owner's proofs (F1) on the slowest store on which it still serves.
+constexpr Duration kMaxProofInterval = 6s;
 
 Status ApplyConfirmedRecords(Replica& replica, const std::vector<RecordRef>& records) {
   if (!records.empty()) replica.MarkConfirmed(records.back()->commit.lsn);
@@ -92,8 +94,11 @@ class Subscriber::Link {
 
  private:
   // An owner without the store cannot notice a takeover, so it would never end a subscription.
+  // One that still proves probes has the store, and only its heartbeat is late.
   Status CheckHeartbeat(const NodeInfo& owner) const {
-    if (!node_.membership.HasHeartbeatStopped(owner.id)) return {};
+    if (GetTime() - kMaxProofInterval < proof_time_ ||
+        !node_.membership.HasHeartbeatStopped(owner.id))
+      return {};
     return MakeError(ErrorCode::kUnavailable, "the heartbeat of node {} has stopped", owner.id);
   }
 
@@ -212,12 +217,16 @@ class Subscriber::Link {
     if (applied) return;
     spdlog::error("replication_failed database={} error={:?}", replica.GetName(),
                   applied.error().message);
-    replica.Close();
+    replica.CloseAfterFailure();
   }
 
   void HandleMessage(const EndMessage& message) { EndSubscription(message.id, {}); }
 
   void HandleMessage(const ProbeReplyMessage& reply) {
+    if (reply.probe_send_time > proved_send_time_) {
+      proved_send_time_ = reply.probe_send_time;
+      proof_time_ = GetTime();
+    }
     for (const auto& [id, subscription] : subscriptions_) {
       if (subscription->has_update && !std::ranges::binary_search(reply.excluded_ids, id)) {
         subscription->replica->MarkFresh(TimePoint(reply.probe_send_time), reply.lease_expiry);
@@ -237,6 +246,9 @@ class Subscriber::Link {
   std::atomic<bool> is_connected_ = false;
   std::shared_ptr<PeerChannel> channel_;
   SubscriptionId last_id_ = 0;
+  // Of the latest probe that has been answered, and the arrival of its first reply.
+  Duration proved_send_time_ = Duration::min();
+  TimePoint proof_time_ = TimePoint::min();
   std::map<SubscriptionId, std::shared_ptr<Subscription>> subscriptions_;
 
   std::mutex mutex_;
