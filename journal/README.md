@@ -55,6 +55,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Disk cache](disk-cache.md)
 - [Reading the disk cache in batches](disk-passes.md)
 - [Peers' disks and second copies](peer-cache.md)
+- [Why a replaced disk read so little from its peers](replaced-disk.md)
 - [A low-latency bucket as the cache](cache-store.md)
 
 ## Storage
@@ -173,6 +174,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [One region's peak with a kill and a pause](peak-failures.md)
 - [The whole peak from disks: where the time goes](whole-peak-on-disks.md)
 - [When a replica fetches the pages of a read that it has forwarded](replica-warming.md)
+- [Replicas and copies on a bucket in trouble](replica-feedback.md)
 - [What the fixes of 0.3.0 cost together](cost-of-fixes.md)
 - [Releases 0.1.0, 0.2.0 and 0.3.0 compared](release-comparison.md)
 - [The figures before the final runs of 0.4.0](earlier-figures.md)
