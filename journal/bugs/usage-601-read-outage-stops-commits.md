@@ -6,5 +6,5 @@
 - **Fix:** A purge can miss a stream only if its node counts as down, and the loss of a lease does not imply that. The GET now follows a gap in the node's own heartbeats, which are PUTs.
   It also runs if the stream has a lease, so that it has finished before a later outage of GETs.
 - **Rejected:** A create-only PUT of the marker in place of the GET. It would store the lost marker again, and a retry after a lost reply could not tell that from an intact one.
-- **Cost:** One GET per stream and lease duration during a gap, and one after it. If GETs fail from the gap on, commits without a lease still wait.
+- **Cost:** One GET per stream and lease duration during a gap, and one after it. If GETs fail from the gap on, commits without a lease still waited (`last-602`).
 - **Tests:** `store/commits-survive-outage-of-reads.js`, and the scripts `ops-70` for the check itself.

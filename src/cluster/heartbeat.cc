@@ -135,7 +135,9 @@ void HeartbeatWriter::ConfirmHeartbeat(const Heartbeat& heartbeat) {
 }
 
 StoreContext HeartbeatWriter::MakeStoreContext() const {
-  return {GetTime() + request_timeout_, StorePriority::kCommit};
+  return {.deadline = GetTime() + request_timeout_,
+          .priority = StorePriority::kCommit,
+          .proves_liveness = true};
 }
 
 }  // namespace wakedb

@@ -20,6 +20,7 @@ constexpr Duration kBulkRateInterval = 500ms;
 // Many nodes can share the link, so during congestion the window falls to one segment.
 constexpr size_t kMinBulkWindowBytes = 4 * kMiB;
 constexpr size_t kMinCongestedBulkWindowBytes = 512 * kKiB;
+constexpr size_t kMaxQueuedWindowCount = 8;
 
 size_t GetRecordSize(const LogRecord& record) { return sizeof(record) + record.payload.size(); }
 
@@ -45,14 +46,13 @@ Status SegmentPipeline::QueueRecord(const std::shared_ptr<AppenderState>& append
   }
   range->last_lsn = lsn;
   const size_t size = GetRecordSize(*record);
+  const bool is_bulk = IsBulkRecord(appender.get(), size);
   unconfirmed_bytes_ += size;
   appender->unconfirmed_bytes += size;
-  const auto tenant = reinterpret_cast<uintptr_t>(appender.get());
-  // An appender's records keep their order, because `queue_` is served first.
-  if (size >= kMinBulkRecordBytes || appender->unconfirmed_bytes > options_.target_segment_bytes ||
-      bulk_queue_.GetTenantLength(tenant) > 0) {
+  if (is_bulk) {
     queued_bulk_bytes_ += size;
-    bulk_queue_.PushValue(tenant, {appender, std::move(record)});
+    bulk_queue_.PushValue(reinterpret_cast<uintptr_t>(appender.get()),
+                          {appender, std::move(record)});
   } else {
     queued_bytes_ += size;
     queue_.push_back({appender, std::move(record)});
@@ -60,11 +60,26 @@ Status SegmentPipeline::QueueRecord(const std::shared_ptr<AppenderState>& append
   return {};
 }
 
+bool SegmentPipeline::IsBulkRecord(const AppenderState* appender, size_t size_bytes) const {
+  if (size_bytes >= kMinBulkRecordBytes) return true;
+  // An appender's records keep their order, because `queue_` is served first.
+  return appender != nullptr &&
+         (appender->unconfirmed_bytes + size_bytes > options_.target_segment_bytes ||
+          bulk_queue_.GetTenantLength(reinterpret_cast<uintptr_t>(appender)) > 0);
+}
+
+bool SegmentPipeline::IsBulkQueueFull(const AppenderState* appender, size_t payload_bytes) const {
+  return IsBulkRecord(appender, sizeof(LogRecord) + payload_bytes) &&
+         queued_bulk_bytes_ >= kMaxQueuedWindowCount * GetBulkWindowBytes();
+}
+
+size_t SegmentPipeline::GetBulkWindowBytes() const {
+  return std::max(is_congested_ ? kMinCongestedBulkWindowBytes : kMinBulkWindowBytes,
+                  confirmed_bulk_bytes_);
+}
+
 bool SegmentPipeline::CanSendBulkRecord() const {
-  return bulk_queue_.GetLength() > 0 &&
-         attempted_bulk_bytes_ <
-             std::max(is_congested_ ? kMinCongestedBulkWindowBytes : kMinBulkWindowBytes,
-                      confirmed_bulk_bytes_);
+  return bulk_queue_.GetLength() > 0 && attempted_bulk_bytes_ < GetBulkWindowBytes();
 }
 
 std::optional<SegmentPipeline::QueuedRecord> SegmentPipeline::TakeQueuedRecord(SlotState& state) {
@@ -152,11 +167,19 @@ Duration SegmentPipeline::GetBulkRateInterval() const {
   return kBulkRateInterval + 2 * std::max(round_trip_time_, probe_latency_);
 }
 
-void SegmentPipeline::ExpireBulkConfirmations(TimePoint now) {
-  for (; !bulk_confirmations_.empty() &&
-         bulk_confirmations_.front().first < now - GetBulkRateInterval();
-       bulk_confirmations_.pop_front())
-    confirmed_bulk_bytes_ -= bulk_confirmations_.front().second;
+void SegmentPipeline::UpdateBulkWindow(TimePoint now) {
+  const Duration interval = GetBulkRateInterval();
+  while (!bulk_confirmations_.empty() && bulk_confirmations_.front().time < now - interval)
+    bulk_confirmations_.pop_front();
+  confirmed_bulk_bytes_ = 0;
+  // Late slots shrink the window until a slot or a probe measures the longer round trip.
+  for (const BulkConfirmation& confirmation : bulk_confirmations_)
+    confirmed_bulk_bytes_ += confirmation.latency <= interval ? confirmation.byte_count : 0;
+}
+
+void SegmentPipeline::SetProbeLatency(Duration latency, TimePoint now) {
+  const bool is_slower = latency > std::exchange(probe_latency_, latency);
+  if (is_slower) UpdateBulkWindow(now);
 }
 
 void SegmentPipeline::DropOldestRepeatableSlot() {
@@ -169,15 +192,11 @@ std::vector<Confirmation> SegmentPipeline::ConfirmSlot(SlotNumber slot, TimePoin
   first_unanswered_slot_ = std::max(first_unanswered_slot_, slot + 1);
   const Duration latency = now - GetSlot(slot).start_time;
   if (GetSlot(slot).is_round_trip_sample || latency < round_trip_time_) round_trip_time_ = latency;
-  ExpireBulkConfirmations(now);
   if (const size_t bulk_byte_count = GetSlot(slot).bulk_byte_count; bulk_byte_count > 0) {
     attempted_bulk_bytes_ -= bulk_byte_count;
-    // Late slots shrink the window until one of them measures the round trip.
-    if (latency <= GetBulkRateInterval()) {
-      confirmed_bulk_bytes_ += bulk_byte_count;
-      bulk_confirmations_.emplace_back(now, bulk_byte_count);
-    }
+    bulk_confirmations_.push_back({now, latency, bulk_byte_count});
   }
+  UpdateBulkWindow(now);
   unconfirmed_bytes_ -= GetSlot(slot).byte_count;
   while (GetFirstRepeatableSlot() <= slot) DropOldestRepeatableSlot();
   std::vector<Confirmation> confirmations;

@@ -75,7 +75,7 @@ class SegmentPipeline {
   // Returns the appenders whose confirmed LSN rose.
   std::vector<Confirmation> ConfirmSlot(SlotNumber slot, TimePoint now);
   // A probe shows a slower store sooner than a slot does.
-  void SetProbeLatency(Duration latency) { probe_latency_ = latency; }
+  void SetProbeLatency(Duration latency, TimePoint now);
   void ReleaseRecords(AppenderState& appender, Lsn lsn);
   // Erases the leading slots that are confirmed and released, and returns the first other slot.
   SlotNumber AdvanceTrimSlot();
@@ -101,8 +101,10 @@ class SegmentPipeline {
     return unconfirmed_bytes_ + (appender != nullptr ? appender->unconfirmed_bytes : 0) <
            options_.max_unconfirmed_bytes;
   }
-  // As of the start of the last slot.
-  bool IsCongested() const { return is_congested_; }
+  // Whether a record of `payload_bytes` would be bulk, and wait for several windows. A queued
+  // record is uploaded even if its request has timed out, so a long queue would outlast an
+  // overload.
+  bool IsBulkQueueFull(const AppenderState* appender, size_t payload_bytes) const;
   // Requires an unconfirmed slot.
   TimePoint GetOldestAttemptTime() const {
     return slots_[confirmed_watermark_ - first_slot_].start_time;
@@ -131,16 +133,25 @@ class SegmentPipeline {
     std::vector<std::shared_ptr<AppenderState>> appenders;
   };
 
+  struct BulkConfirmation {
+    TimePoint time;
+    Duration latency;
+    size_t byte_count;
+  };
+
   SlotState& GetSlot(SlotNumber slot) { return slots_[slot - first_slot_]; }
   SlotNumber GetFirstRepeatableSlot() const { return GetNextSlot() - repeatable_records_.size(); }
   uint64_t GetUsedSlotCount() const { return GetNextSlot() - confirmed_watermark_; }
+  // Whether the next record of `appender`, which may be null, is bulk.
+  bool IsBulkRecord(const AppenderState* appender, size_t size_bytes) const;
+  size_t GetBulkWindowBytes() const;
   bool CanSendBulkRecord() const;
   // Returns the next record of the slot `state`, and charges it to that slot.
   std::optional<QueuedRecord> TakeQueuedRecord(SlotState& state);
   void LimitRepetition(TimePoint now);
   void DropOldestRepeatableSlot();
   Duration GetBulkRateInterval() const;
-  void ExpireBulkConfirmations(TimePoint now);
+  void UpdateBulkWindow(TimePoint now);
   bool CanAcknowledgeSlot(SlotNumber slot);
   void CollectConfirmations(SlotNumber slot, std::vector<Confirmation>& confirmations);
 
@@ -152,8 +163,8 @@ class SegmentPipeline {
   FairQueue<QueuedRecord> bulk_queue_;
   size_t queued_bulk_bytes_ = 0;
   size_t attempted_bulk_bytes_ = 0;
-  // The recently confirmed bytes of bulk records, and their sum.
-  std::deque<std::pair<TimePoint, size_t>> bulk_confirmations_;
+  // The recently confirmed bytes of bulk records, and the sum of those that were not late.
+  std::deque<BulkConfirmation> bulk_confirmations_;
   size_t confirmed_bulk_bytes_ = 0;
   // The latency of a slot behind few bulk bytes.
   Duration round_trip_time_{};
@@ -172,6 +183,7 @@ class SegmentPipeline {
   size_t repeatable_bytes_ = 0;
   // The first slot above all confirmed ones.
   SlotNumber first_unanswered_slot_ = 0;
+  // As of the start of the last slot.
   bool is_congested_ = false;
   // Until then the store counts as congested, and no slot repeats a record.
   TimePoint congestion_end_time_ = TimePoint::min();

@@ -194,6 +194,12 @@ Result<bool> StreamObjects::IsListed(const StoreContext& context) const {
   return false;
 }
 
+Status StreamObjects::CopyStreamMarker(const StoreContext& context) const {
+  return store_.CopyObject(
+      MakePartitionedKey(std::string(kStreamMarkerPrefix) + stream_id_.ToString()),
+      "cluster/stream-marker-copy", context);
+}
+
 Result<TrimMark> StreamObjects::ReadTrimMark(const StoreContext& context, std::string* etag) const {
   const std::string key = MakeTrimMarkKey(stream_id_);
   ASSIGN_OR_RETURN(const auto object, ReadObject(key, context));

@@ -62,6 +62,8 @@ class StreamObjects {
   Status CreateTrimMark(const TrimMark& mark, const StoreContext& context) const;
   // Whether ListAllStreams() includes this stream.
   Result<bool> IsListed(const StoreContext& context) const;
+  // Succeeds only if the stream marker exists, which implies IsListed(). It sends no GET.
+  Status CopyStreamMarker(const StoreContext& context) const;
   // A missing mark is kCorrupt, because marks are never deleted (G2).
   Result<TrimMark> ReadTrimMark(const StoreContext& context, std::string* etag = nullptr) const;
   // Succeeds once the stored mark is at least `slot`.

@@ -10,6 +10,7 @@
 #include "log/segment_encoder.h"
 #include "log/segment_pipeline.h"
 #include "log/stream_objects.h"
+#include "log/upload_budget.h"
 #include "runtime/refusal.h"
 #include "runtime/sync.h"
 
@@ -31,10 +32,9 @@ constexpr size_t kHedgeSlotCount = 2;
 // Once half of the window is in use, slots are apart by the oldest one's age divided by this. The
 // other half then lasts 40 times as long as the first, so one slow upload stops no other commit.
 constexpr int kPacingAgeDivisor = 8;
-// An attempt of a large slot may take this many times as long as recent ones.
-constexpr int kTimeoutLatencyRatio = 3;
-constexpr Duration kMaxAttemptTimeout = 10s;
 constexpr Duration kFailedSlotRetryDelay = 200ms;
+// If the GET of a listing check takes longer, a COPY of the stream marker starts beside it.
+constexpr Duration kMarkerCopyDelay = 300ms;
 constexpr uint64_t kDeleteBatchSize = 1024;
 // A running writer spreads a batch over this many round trips. A burst would occupy the connections
 // of its PUTs, and open others that expire before the next batch.
@@ -91,7 +91,8 @@ class PipelinedWriter final : public StreamWriter,
                       hedges_first_record});
   }
 
-  Status WaitForCapacity(TimePoint deadline, const LogAppender* appender) override {
+  Status WaitForCapacity(TimePoint deadline, const LogAppender* appender,
+                         size_t payload_bytes) override {
     // In an outage, a record would only turn its request's refusal into an unknown outcome.
     const TimePoint stall_time = GetTime() - options_.lease_duration - kMinProbeTimeout;
     if (const TimePoint proof_time = proof_time_;
@@ -108,14 +109,18 @@ class PipelinedWriter final : public StreamWriter,
     }
     const AppenderState* const state =
         appender != nullptr ? &static_cast<const Appender*>(appender)->GetState() : nullptr;
-    if (!progress_.WaitUntil(lock, deadline,
-                             [&] { return stopped_ || pipeline_.HasCapacity(state); })) {
+    if (!progress_.WaitUntil(lock, deadline, [&] {
+          return stopped_ ||
+                 (pipeline_.HasCapacity(state) && !pipeline_.IsBulkQueueFull(state, payload_bytes));
+        })) {
+      const bool has_capacity = pipeline_.HasCapacity(state);
       lock.unlock();
       static RefusalReporter reporter("log");
       return reporter.RefuseRequest(
           /*database_name=*/{},
-          fmt::format("the database has its share of the log's {} unconfirmed bytes",
-                      options_.max_unconfirmed_bytes));
+          has_capacity ? "the log has more large commits than the object store accepts"
+                       : fmt::format("the database has its share of the log's {} unconfirmed bytes",
+                                     options_.max_unconfirmed_bytes));
     }
     return CheckRunning();
   }
@@ -277,10 +282,6 @@ class PipelinedWriter final : public StreamWriter,
       StoreContext context{.priority = StorePriority::kCommit};
       if (expects_repetition)
         context.min_hedge_interval = interval * options_.window / kHedgeWindowDivisor;
-      if (batch.parts.back()->byte_count >= kMinBulkRecordBytes) {
-        context.min_attempt_timeout = std::max(attempt_end_time_ - start_time, Duration());
-        if (pipeline_.IsCongested()) context.min_hedge_interval = context.min_attempt_timeout;
-      }
       SpawnSlotWrite(std::move(batch), context);
       if (!is_hedged || !expects_repetition) continue;
       for (size_t count = 0; count < kHedgeSlotCount && pipeline_.CanRepeatSlot(); ++count)
@@ -301,6 +302,13 @@ class PipelinedWriter final : public StreamWriter,
     const TimePoint first_attempt_time = GetTime();
     const WallTime wall_time = GetWallTime();
     auto listing_check = StartListingCheck(first_attempt_time);
+    if (const size_t size_bytes = bytes->size(); size_bytes >= kMinBulkRecordBytes) {
+      context.min_attempt_timeout = GetUploadTimeout(size_bytes, last_slot_latency_);
+      context.admit_hedge = [self = shared_from_this(), size_bytes, first_attempt_time] {
+        const std::lock_guard lock(self->mutex_);
+        return self->upload_budget_.TryChargeHedge(size_bytes, first_attempt_time, GetTime());
+      };
+    }
     while (!stopped_) {
       context.deadline = GetTime() + kStoreTimeout;
       const auto other_content = objects_.CreateSlot(slot, bytes, context);
@@ -332,15 +340,8 @@ class PipelinedWriter final : public StreamWriter,
       mean_slot_latency_ +=
           (std::min(latency, 4 * options_.batch_interval) - mean_slot_latency_) / kLatencySmoothing;
       last_confirmation_time_ = GetTime();
-      if (size_bytes >= kMinBulkRecordBytes) {
-        // Congestion delays consecutive slots, and a lost request only one.
-        const Duration shared_latency =
-            std::min(latency, std::exchange(large_slot_latency_, latency));
-        attempt_end_time_ =
-            std::max(attempt_end_time_,
-                     last_confirmation_time_ +
-                         std::min(kTimeoutLatencyRatio * shared_latency, kMaxAttemptTimeout));
-      }
+      last_slot_latency_ = latency;
+      upload_budget_.RecordAnswer(size_bytes, last_confirmation_time_);
       confirmations = pipeline_.ConfirmSlot(slot, last_confirmation_time_);
       if (pipeline_.CanStartSlot()) batch_ready_.NotifyAll();
       ExtendLeaseLocked(first_attempt_time, wall_time);
@@ -399,12 +400,15 @@ class PipelinedWriter final : public StreamWriter,
   void ProbeSlot(SlotNumber slot, TimePoint start_time, WallTime wall_time) {
     const TimePoint deadline = start_time + std::max(options_.lease_duration, kMinProbeTimeout);
     const auto listing_check = StartListingCheck(start_time);
-    const Result<SlotContent> content = objects_.ReadSlot(slot, {deadline, StorePriority::kCommit});
+    const Result<SlotContent> content = objects_.ReadSlot(
+        slot, {.deadline = deadline, .priority = StorePriority::kCommit, .proves_liveness = true});
     if (!content) return;
     if (content->kind == SlotKind::kEmpty) {
       if (listing_check && !*listing_check->WaitForValue()) return;
       const std::lock_guard lock(mutex_);
-      pipeline_.SetProbeLatency(GetTime() - start_time);
+      upload_budget_.RecordAnswer(/*confirmed_bytes=*/0, GetTime());
+      pipeline_.SetProbeLatency(GetTime() - start_time, GetTime());
+      if (pipeline_.CanStartSlot()) batch_ready_.NotifyAll();
       ExtendLeaseLocked(start_time, wall_time);
     } else if (content->kind != SlotKind::kSegment) {
       HandleSeal(slot);
@@ -412,9 +416,9 @@ class PipelinedWriter final : public StreamWriter,
   }
 
   // C6: a purge cannot seal a stream that has lost its trim mark and its marker, and proceeds if
-  // its node is down. So after a gap in the heartbeats, a GET must find one of them. Returns null
-  // unless the request of `start_time` has to wait for that because it has no lease, and otherwise
-  // a future that is true if the GET has. Requests share one GET per lease duration.
+  // its node is down. So after a gap in the heartbeats, a request must find one of them. Returns
+  // null unless the request of `start_time` has to wait for that because it has no lease, and
+  // otherwise a future that is true if one has. Requests share one check per lease duration.
   std::shared_ptr<Future<bool>> StartListingCheck(TimePoint start_time) {
     if (options_.get_last_heartbeat_gap_time() <= listed_time_.load()) return nullptr;
     const std::lock_guard lock(mutex_);
@@ -423,6 +427,10 @@ class PipelinedWriter final : public StreamWriter,
       listing_check_ = std::make_shared<Future<bool>>();
       SpawnFiber([self = shared_from_this(), check = listing_check_] {
         check->SetValue(self->CheckStreamIsListed());
+      });
+      SpawnFiber([self = shared_from_this(), check = listing_check_] {
+        if (!check->WaitForValue(GetTime() + kMarkerCopyDelay) && self->CopyStreamMarker())
+          check->SetValue(true);
       });
     }
     return start_time > lease_expiry_.load() ? listing_check_ : nullptr;
@@ -438,6 +446,15 @@ class PipelinedWriter final : public StreamWriter,
       spdlog::error("stream_lost stream={}", GetId().ToString());
     }
     return *is_listed;
+  }
+
+  // Commits must not depend on GETs. Only a GET stops the stream.
+  bool CopyStreamMarker() {
+    const TimePoint start_time = GetTime();
+    if (!objects_.CopyStreamMarker({start_time + kStoreTimeout, StorePriority::kCommit}))
+      return false;
+    listed_time_ = std::max(listed_time_.load(), start_time);
+    return true;
   }
 
   void RunTrimLoop() {
@@ -496,10 +513,7 @@ class PipelinedWriter final : public StreamWriter,
   SegmentPipeline pipeline_;
   Duration mean_slot_latency_ = 2 * options_.batch_interval;
   TimePoint last_confirmation_time_ = TimePoint::min();
-  Duration large_slot_latency_{};
-  // No new large slot times out before it. On a congested link, its next attempt would be no
-  // faster.
-  TimePoint attempt_end_time_ = GetTime();
+  UploadBudget upload_budget_{options_.lease_duration, GetTime()};
   ConditionVariable batch_ready_;
   // A slot was confirmed, or the lease was renewed.
   ConditionVariable progress_;
@@ -510,10 +524,11 @@ class PipelinedWriter final : public StreamWriter,
   bool is_serving_probe_requests_ = false;
   SlotNumber first_undeleted_slot_ = 0;
   std::atomic<SlotNumber> stored_mark_ = SlotNumber();
+  std::atomic<Duration> last_slot_latency_ = Duration();
   std::atomic<bool> stopped_ = false;
   std::atomic<TimePoint> proof_time_ = TimePoint::min();
-  // The start of the last GET that found the trim mark or the marker. Only the system worker sets
-  // it.
+  // The start of the last request that found the trim mark or the marker. Only the system worker
+  // sets it.
   std::atomic<TimePoint> listed_time_ = GetTime();
   // Both need `mutex_`.
   std::shared_ptr<Future<bool>> listing_check_;

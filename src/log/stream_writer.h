@@ -100,10 +100,12 @@ class StreamWriter {
                                                       bool hedges_first_record = false) = 0;
 
   // Backpressure for AppendRecord(): waits while `appender`, which is null or one of this writer,
-  // has as many unconfirmed bytes as are left of max_unconfirmed_bytes. Fails with kOverloaded at
+  // has as many unconfirmed bytes as are left of max_unconfirmed_bytes, or while a record of
+  // `payload_bytes` would queue behind seconds of large uploads. Fails with kOverloaded at
   // `deadline`, or with kFenced. It also waits while the store has answered or confirmed nothing
   // for several seconds, and then fails with kUnavailable.
-  virtual Status WaitForCapacity(TimePoint deadline, const LogAppender* appender = nullptr) = 0;
+  virtual Status WaitForCapacity(TimePoint deadline, const LogAppender* appender = nullptr,
+                                 size_t payload_bytes = 0) = 0;
 
   // Whether the lease holds now, and had not ended by `send_time` (F7). Lock-free. The writer
   // renews it in the background.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -79,6 +80,10 @@ struct StoreContext {
   // The request fails before `deadline` if the bucket has answered nothing for a few seconds.
   // IsBucketUnreachable() recognizes that error.
   bool fails_if_unreachable = false;
+  // A heartbeat or a lease probe. It does not wait for a connection behind log slots.
+  bool proves_liveness = false;
+  // If set, a hedge that is due is postponed until this returns true. It must not suspend.
+  std::function<bool()> admit_hedge;
 };
 
 inline constexpr std::string_view kUnreachableBucketPrefix = "no response from bucket ";

@@ -37,11 +37,12 @@ std::string FormatRange(ByteRange range) {
 class S3Store final : public ObjectStore, public std::enable_shared_from_this<S3Store> {
  public:
   S3Store(const S3StoreOptions& options, S3Location location, std::unique_ptr<HttpClient> client,
-          std::unique_ptr<HttpClient> commit_client)
+          std::unique_ptr<HttpClient> commit_client, std::unique_ptr<HttpClient> liveness_client)
       : options_(options),
         location_(std::move(location)),
         client_(std::move(client)),
         commit_client_(std::move(commit_client)),
+        liveness_client_(std::move(liveness_client)),
         signer_(options.renewable_credentials
                     ? options.renewable_credentials
                     : std::make_shared<RenewableCredentials>(options.credentials),
@@ -250,7 +251,11 @@ class S3Store final : public ObjectStore, public std::enable_shared_from_this<S3
   Result<HttpResponse> SignAndSendRequest(S3Signer& signer, HttpRequest& request,
                                           const StoreContext& context) {
     signer.SignRequest(request, GetWallTime() + clock_offset_.load());
-    return SelectClient(context.priority).SendRequest(request, context.deadline);
+    // Probes keep the connections of an idle node's commits open, and heartbeats the reserved ones.
+    const bool uses_reserve =
+        context.proves_liveness && (!request.IsRead() || !ProbeForIdleConnection(context.priority));
+    return (uses_reserve ? *liveness_client_ : SelectClient(context.priority))
+        .SendRequest(request, context.deadline);
   }
 
   const S3StoreOptions options_;
@@ -258,6 +263,8 @@ class S3Store final : public ObjectStore, public std::enable_shared_from_this<S3
   const std::unique_ptr<HttpClient> client_;
   // Commits have their own connections, so a burst of other requests never costs them a handshake.
   const std::unique_ptr<HttpClient> commit_client_;
+  // Stalled log slots can hold all of those, and each of their timeouts closes one.
+  const std::unique_ptr<HttpClient> liveness_client_;
   S3Signer signer_;
   // Only for a directory bucket.
   std::shared_ptr<S3Session> session_;
@@ -283,10 +290,11 @@ Result<std::shared_ptr<ObjectStore>> CreateS3Store(const S3StoreOptions& options
     ASSIGN_OR_RETURN(client_options.tls, CreateTlsContext({.ca_file = options.ca_file}));
   }
   ASSIGN_OR_RETURN(auto commit_client, CreateHttpClient(location.origin, client_options));
+  ASSIGN_OR_RETURN(auto liveness_client, CreateHttpClient(location.origin, client_options));
   client_options.connection_budget = std::move(budget);
   ASSIGN_OR_RETURN(auto client, CreateHttpClient(location.origin, std::move(client_options)));
-  auto store =
-      std::make_shared<S3Store>(options, location, std::move(client), std::move(commit_client));
+  auto store = std::make_shared<S3Store>(options, location, std::move(client),
+                                         std::move(commit_client), std::move(liveness_client));
   if (location.is_directory_bucket) store->EnableSessions();
   return store;
 }

@@ -196,7 +196,8 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
         if (GetTime() < get_hedge_time()) continue;
         // A hedge that waited for a connection would only delay first attempts.
         if (first_progress_.is_waiting_for_connection || IsHedgeShed() ||
-            !plan_.backend->ProbeForIdleConnection(plan_.context.priority)) {
+            !plan_.backend->ProbeForIdleConnection(plan_.context.priority) ||
+            (plan_.context.admit_hedge && !plan_.context.admit_hedge())) {
           min_hedge_time =
               GetTime() + std::max(kMinHedgePostponement, (GetTime() - start_time) / 4);
           continue;

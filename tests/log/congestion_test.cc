@@ -53,7 +53,7 @@ class Uplink {
     SpawnFiber([this, &writer, &database, record_count, record_bytes] {
       for (;; SleepFor(1ms)) {
         if (database.appended_lsn - database.confirmed_lsn < record_count &&
-            writer.WaitForCapacity(MakeDeadline(), database.appender.get()))
+            writer.WaitForCapacity(MakeDeadline(), database.appender.get(), record_bytes))
           AppendRecord(database, record_bytes);
       }
     });
@@ -305,6 +305,61 @@ TEST(LogCongestionTest, LostPutsOfASlowStoreAreRepeatedSoon) {
       EXPECT_LT(uplink->MeasureLatency(15s).p99_ms, 1500) << record_bytes;
     });
   }
+}
+
+// Each upload takes 3 s, because eight nodes start two at once.
+TEST(LogCongestionTest, SlowLargeUploadsAreNotRepeated) {
+  constexpr size_t kNodeCount = 8;
+  constexpr size_t kLargeRecordBytes = 1'000'000;
+  constexpr double kBytesPerSecond = 5e6;
+  std::optional<Uplink> uplink;
+  RunSimulation(1, [&](Simulation&) {
+    uplink.emplace(kBytesPerSecond, true);
+    std::vector<const Lsn*> lsns(kNodeCount);
+    for (const Lsn*& lsn : lsns)
+      lsn = &uplink->StartBulkLoad(uplink->AddWriter(), 2, kLargeRecordBytes);
+    SleepFor(40s);
+    double confirmed_bytes = 0;
+    for (const Lsn* lsn : lsns) confirmed_bytes += lsn->GetValue() * kLargeRecordBytes;
+    fmt::print("{:.2f} of the link\n", confirmed_bytes / 40 / kBytesPerSecond);
+    EXPECT_GE(confirmed_bytes, 0.65 * 40 * kBytesPerSecond);
+  });
+}
+
+TEST(LogCongestionTest, LostLargePutsAreHedged) {
+  const double rate_per_second = 5;
+  std::optional<Uplink> uplink;
+  RunSimulation(1, [&](Simulation&) {
+    StreamWriter& writer = uplink.emplace(1e12, false).AddWriter();
+    uplink->GetBackend().SetInterceptor([count = 0](const auto& request, auto& behavior) mutable {
+      if (request.bytes && ++count % 50 == 0) behavior.first_byte_delay = 1h;
+    });
+    uplink->StartLoad(writer, rate_per_second, 500'000);
+    const double p99_ms = uplink->MeasureLatency(60s).p99_ms;
+    fmt::print("{:.0f} ms\n", p99_ms);
+    EXPECT_LT(p99_ms, 3000);
+  });
+}
+
+TEST(LogCongestionTest, BacklogOfLargeRecordsRefusesOnlyLargeOnes) {
+  RunLogTest(
+      [](LogHarness& log) {
+        const auto unblocked =
+            log.BlockRequests([](const auto& request) { return !!request.bytes; });
+        size_t count = 0;
+        for (; log.writer->WaitForCapacity(GetTime() + 10ms, nullptr, kMiB); ++count) {
+          const LoggedDatabase& database = log.AddDatabase();
+          ASSERT_OK(database.appender->AppendRecord(MakeRecord(database.id, 1, kMiB)));
+          SleepFor(10ms);
+        }
+        EXPECT_LE(count, 36);
+        EXPECT_ERROR(log.writer->WaitForCapacity(GetTime() + 1s, nullptr, kMiB),
+                     ErrorCode::kOverloaded);
+        EXPECT_OK(log.writer->WaitForCapacity(GetTime(), nullptr, kKiB));
+        unblocked->SetValue(true);
+        EXPECT_OK(log.writer->WaitForCapacity(GetTime() + 1s, nullptr, kMiB));
+      },
+      {});
 }
 
 TEST(LogCongestionTest, OneDatabaseGetsHalfOfTheUnconfirmedBytes) {

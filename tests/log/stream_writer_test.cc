@@ -4,6 +4,7 @@
 
 #include "log/segment_pipeline.h"
 #include "runtime/real/real_runtime.h"
+#include "store/partitioned_keys.h"
 #include "tests/log/log_harness.h"
 
 namespace wakedb {
@@ -367,6 +368,34 @@ TEST(CommitPipelineTest, ConfirmsTheLongestStoredPrefixOfEachDatabaseInAnyOrder)
       }
     }
   }));
+}
+
+// C6.
+TEST(StreamWriterTest, OutageOfReadsAfterAHeartbeatGapStopsOnlyAnUnlistedStream) {
+  for (const bool is_listed : {true, false}) {
+    bool has_gap = false;
+    RunLogTest(
+        [&](LogHarness& log) {
+          const std::string id = log.writer->GetId().ToString();
+          for (const std::string prefix : {"streams/", "stream-ids/"}) {
+            if (is_listed) break;
+            ASSERT_OK(log.store->DeleteObject(MakePartitionedKey(prefix + id), {MakeDeadline()}));
+          }
+          log.store->SetInterceptor([](const InterceptedRequest& request, auto& behavior) {
+            if (request.operation == StoreOperation::kGet) behavior.fault = StoreFault::kSlowDown;
+          });
+          has_gap = true;
+          SleepFor(3s);
+          LoggedDatabase& database = log.AddDatabase();
+          ASSERT_OK(database.AppendRecord());
+          SleepFor(1s);
+          EXPECT_EQ(database.confirmed_lsn, is_listed ? 1 : 0);
+          log.store->SetInterceptor(nullptr);
+          SleepFor(1s);
+          EXPECT_EQ(log.writer->IsStopped(), !is_listed);
+        },
+        {.get_last_heartbeat_gap_time = [&] { return has_gap ? GetTime() : TimePoint::min(); }});
+  }
 }
 
 }  // namespace

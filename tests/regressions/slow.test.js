@@ -13,7 +13,6 @@ const intermittentBugIds = [
   "core-506",
   "core-507",
   "core-602",
-  "core-621",
   "fleet-502",
   "fleet-504",
   "fleet-506",

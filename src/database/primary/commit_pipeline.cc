@@ -121,7 +121,7 @@ Status CommitPipeline::AppendPageCommit(PageCommit commit, const CommitClock& cl
   // Once it is set, it lives as long as this object.
   const LogAppender* const appender = appender_.get();
   lock.unlock();
-  RETURN_IF_ERROR(stream_.WaitForCapacity(deadline, appender));
+  RETURN_IF_ERROR(stream_.WaitForCapacity(deadline, appender, commit.record->payload.size()));
   RecordRef record = commit.record;
   lock.lock();
   const bool has_capacity = writer_unblocked_.WaitUntil(lock, deadline, [&] {

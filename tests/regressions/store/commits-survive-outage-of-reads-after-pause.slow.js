@@ -1,4 +1,5 @@
 // The store is unavailable for 4 s. After that its PUTs succeed, and its GETs still fail. CONTROL=1 omits the first outage.
+// Bug id: last-602.
 import { IS_CONTROL, reportVerdict, sleep } from "../support/harness.js";
 import { ManualCluster } from "../support/ops_cluster.js";
 
