@@ -116,6 +116,17 @@ the simulation is not yet evidence for F4 or for the margin. Directed tests in `
 without either C3 clause, F3's lease, or F4's epoch or trim check. `SweepProvesNothingBehindTheSnapshot`
 still passes without F4's snapshot check, for a reason that is not known. In [the review](specification-review.md) it failed without it.
 
+## Idle databases
+
+With the fix of `core-501` reverted, no seed failed. The bug needs a retained claim that no query consumes, a takeover and a commit on another node, and then a flush request to the first node before it has read its seal.
+
+| Attempt, in seeds 4, 12, 20 and so on | Failed seeds of 200 |
+|---|---|
+| Eight more databases with one request per second. A fault drops only a node's log requests, lets another take it over, and then places the databases back. | 0: a takeover took most of its phase, and most claims were consumed before it |
+| Twelve databases with a write every 3 s, each followed by an export or fork through the other node. Both nodes place every database on themselves for the whole fault. | 24, as stale reads |
+
+`simulation.detects_outdated_claim_answers_flush` keeps that bug planted. With the fix, 375 such seeds and 525 others passed.
+
 ## Coverage
 
 300 seeds executed 2,394 of the 2,525 lines that gcov counts in the `.cc` files of `src/database` and

@@ -50,6 +50,8 @@ if(NOT WAKEDB_SANITIZE)
     "!is_equivalent" "false && is_equivalent")
   add_workload_bug(7 unchecked_selector "outdated condition" common/manifest_conditions.cc
     "!selector ||" "true ||")
+  add_workload_bug(4 outdated_claim_answers_flush "stale read" primary/retained_claims.cc
+    "return !stored.manifest.owner && stored.manifest.IsLive()" "return true")
   # The seed that found core-19.
   add_test(NAME simulation.ReadAfterUndeletion COMMAND simulate --first-seed 82038332)
   # The seeds that found core-51 and core-52.

@@ -37,6 +37,7 @@ class FaultInjector {
         {"impaired_store_path", &FaultInjector::ImpairStorePath},
         {"false_suspicion", &FaultInjector::SuspectAllNodes},
         {"unnoticed_takeover", &FaultInjector::TakeOverUnnoticed},
+        {"mutual_takeover", &FaultInjector::TakeOverMutually},
         {"racing_takeover", &FaultInjector::TakeOverWithSlowLog},
         {"slow_log", &FaultInjector::DelayLogRequests},
         {"clock_drift", &FaultInjector::ChangeClockRate},
@@ -56,6 +57,9 @@ class FaultInjector {
     std::vector<FaultKind> kinds = {DrawElement(kKinds)};
     std::ranges::copy_if(kKinds, std::back_inserter(kinds),
                          [](const auto&) { return DrawOneIn(3); });
+    // Half of the faults are then of that kind.
+    const auto frequent_kind = std::ranges::find(kKinds, targets_.frequent_kind, &FaultKind::name);
+    if (frequent_kind != std::end(kKinds)) kinds.insert(kinds.end(), kinds.size(), *frequent_kind);
     // F7 needs the time of each request, and right clocks on the other nodes.
     const auto shifts_clock = [](const FaultKind& kind) {
       return kind.inject == &FaultInjector::ShiftWallClock;
@@ -226,6 +230,18 @@ class FaultInjector {
     SleepFor(targets_.options.database.stream.lease_duration + 1500ms);
     WaitForFaultEnd();
     successor.suspects_all_nodes = owner.drops_store_requests = false;
+  }
+
+  // Both nodes place every database on themselves. The owner cannot read its seal, so it gets
+  // requests while it remembers outdated claims (C9). It can still read and write their manifests.
+  void TakeOverMutually(const std::string& node_id) {
+    NodeFaults& successor = targets_.node_faults[cluster_.GetOtherNodeId(node_id)];
+    NodeFaults& owner = targets_.node_faults[node_id];
+    if (owner.drops_log_requests || successor.drops_log_requests) return;
+    successor.suspects_all_nodes = owner.suspects_all_nodes = owner.drops_log_requests = true;
+    SleepFor(targets_.options.database.stream.lease_duration + 4s);
+    WaitForFaultEnd();
+    successor.suspects_all_nodes = owner.suspects_all_nodes = owner.drops_log_requests = false;
   }
 
   void TakeOverWithSlowLog(const std::string& node_id) {

@@ -13,6 +13,8 @@ struct FaultTargets {
   // By node id.
   std::map<std::string, NodeFaults>& node_faults;
   PromiseChecker& checker;
+  // The name of a kind of fault that the workload needs, if any.
+  std::string_view frequent_kind;
 };
 
 // Draws a subset of the fault kinds and injects them, overlapping, during `schedule`. Returns the

@@ -45,7 +45,7 @@ class FaultyStore final : public ObjectStore {
         return MakeStoreError(ErrorCode::kOverloaded, operation, key, "refused on the path");
       if (faults_.store_delay > 0s) SleepFor(faults_.store_delay);
     }
-    if (!faults_.drops_store_requests) {
+    if (!faults_.drops_store_requests && !(faults_.drops_log_requests && key.contains("/log/"))) {
       Result<T> result = (*backend_.*method)(key, arguments..., context);
       ReportAccess(key);
       if (!faults_.drops_store_replies) return result;

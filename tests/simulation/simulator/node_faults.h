@@ -9,6 +9,7 @@ namespace wakedb {
 struct NodeFaults {
   bool drops_store_requests = false;
   bool drops_store_replies = false;
+  bool drops_log_requests = false;
   // For the requests whose key has `impaired_key_part`.
   Duration store_delay{};
   bool refuses_store_writes = false;

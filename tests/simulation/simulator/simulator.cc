@@ -19,6 +19,9 @@ namespace {
 // Once the faults have ended: for one operation to succeed, and for every request to return.
 constexpr Duration kRecoveryTimeout = 60s;
 constexpr Duration kCompletionTimeout = 5min;
+constexpr size_t kIdleDatabaseCount = 12;
+// Seeds 4, 12, 20 and so on have idle databases.
+constexpr uint64_t kIdleSeedStep = 8;
 const std::string kRestoredName = "restored";
 
 using Operation = Status (*)(Workload&, const std::string& node_id,
@@ -78,6 +81,18 @@ void RunAdministrators(Workload& workload, const Schedule& schedule) {
   });
 }
 
+// Requests are so rare that the owner of each database retains its claim between them (C9).
+void RunIdleDatabase(Workload& workload, const Schedule& schedule, const std::string& name) {
+  RunClients(workload, schedule, 3s, [&](const std::string& node_id) {
+    // The chain of a write and a flush through another node shows a missed log tail.
+    std::ignore = RunSingleWrite(workload, node_id, name);
+    SleepFor(1ns + DrawDuration(300ms));
+    const std::string other_id = workload.cluster.GetOtherNodeId(node_id);
+    const Operation flush = !workload.transient_names.empty() && DrawOneIn(4) ? RunFork : RunExport;
+    if (workload.cluster.IsRunning(other_id)) std::ignore = flush(workload, other_id, name);
+  });
+}
+
 // Moves a database as soon as its data has arrived, so that relocations finish during the faults.
 void RunMoves(Workload& workload, const Schedule& schedule) {
   std::map<DatabaseId, std::string> data_regions;
@@ -109,6 +124,18 @@ bool RequireProgress(Workload& workload,
                                                  node_id, status.error().message));
     return false;
   }
+}
+
+void CreateIdleDatabases(Workload& workload) {
+  TaskGroup tasks;
+  for (size_t index = 0; index < kIdleDatabaseCount; ++index) {
+    tasks.SpawnTask([&, name = workload.idle_names.emplace_back(fmt::format("idle-{}", index))] {
+      if (RequireProgress(workload, RunImport, name))
+        RequireProgress(workload, RunSingleWrite, name);
+    });
+  }
+  tasks.JoinAll();
+  SleepFor(workload.options.database.idle_timeout);
 }
 
 void CheckFinalState(Workload& workload, const std::string& name) {
@@ -155,6 +182,8 @@ void RunPhases(Workload& workload, TransactionWorkload* transactions, const Faul
     });
   });
   tasks.SpawnTask([&] { RunAdministrators(workload, schedule); });
+  for (const std::string& name : workload.idle_names)
+    tasks.SpawnTask([&] { RunIdleDatabase(workload, schedule, name); });
   if (workload.runs_fleet_jobs) tasks.SpawnTask([&] { RunFleetWorkload(workload, schedule); });
   if (workload.options.has_backup_store && !workload.transient_names.empty()) {
     tasks.SpawnTask([&] {
@@ -171,7 +200,8 @@ void RunPhases(Workload& workload, TransactionWorkload* transactions, const Faul
     workload.event_counts["wall_clock_jump"] += faults.wall_clock_jump_count;
     workload.event_counts["failover_offer"] += faults.failover_offer_count;
   }
-  for (const auto* names : {&workload.permanent_names, &workload.transient_names}) {
+  for (const auto* names :
+       {&workload.permanent_names, &workload.transient_names, &workload.idle_names}) {
     for (const std::string& name : *names)
       tasks.SpawnTask([&workload, name] { CheckFinalState(workload, name); });
   }
@@ -186,6 +216,14 @@ void RunPhases(Workload& workload, TransactionWorkload* transactions, const Faul
   if (workload.options.has_backup_store) CheckLossOfBuckets(workload);
 }
 
+void RetainClaims(TestClusterOptions& options) {
+  const DatabaseOptions defaults;
+  options.database.idle_timeout = DrawValue<Duration>({1s, 2s});
+  options.database.ownership_timeout = defaults.ownership_timeout;
+  options.database.max_retained_claims = defaults.max_retained_claims;
+  options.database.stream_per_database = false;
+}
+
 SeedOutcome RunScenario(Simulation& simulation, uint64_t seed, ClientDefect client_defect) {
   std::map<std::string, NodeFaults> node_faults;
   TestClusterOptions options = DrawClusterOptions();
@@ -197,6 +235,8 @@ SeedOutcome RunScenario(Simulation& simulation, uint64_t seed, ClientDefect clie
   };
   if (seed % kDriverSeedStep == 1) AddHranaFrontend(options);
   if (seed % kBackupSeedStep == 2) AddBackupStore(options);
+  const bool has_idle_databases = seed % kIdleSeedStep == 4;
+  if (has_idle_databases) RetainClaims(options);
   TestCluster cluster(simulation, options);
 
   Workload workload{cluster,
@@ -214,13 +254,16 @@ SeedOutcome RunScenario(Simulation& simulation, uint64_t seed, ClientDefect clie
   const bool runs_transactions =
       seed % kTransactionSeedStep == 3 &&
       RequireTransactionProgress(workload, transactions, &TransactionWorkload::CreateDatabase);
+  if (has_idle_databases) CreateIdleDatabases(workload);
 
   const Schedule schedule = DrawSchedule();
   workload.end_time = schedule.end_time;
   Future<bool> finished;
   SpawnFiber([&] {
     RunPhases(workload, runs_transactions ? &transactions : nullptr,
-              {simulation, cluster, options, node_faults, workload.checker}, schedule);
+              {simulation, cluster, options, node_faults, workload.checker,
+               has_idle_databases ? "mutual_takeover" : ""},
+              schedule);
     finished.SetValue(true);
   });
   if (finished.WaitForValue(schedule.end_time + kCompletionTimeout) == nullptr) {

@@ -28,6 +28,8 @@ struct Workload {
   std::vector<std::string> permanent_names;
   // These are deleted, and created again by imports and forks.
   std::vector<std::string> transient_names;
+  // These sleep between most of their requests, and are never deleted.
+  std::vector<std::string> idle_names;
 
   // Sessions start no transaction after this time.
   TimePoint end_time;
