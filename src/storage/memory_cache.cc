@@ -182,6 +182,11 @@ class alignas(64) MemoryCache::Shard {
     return GetSizeBytes();
   }
 
+  bool HasFreeCapacity(size_t size_bytes) {
+    const std::shared_lock lock(mutex_);
+    return GetSizeBytes() - closed_bytes_ + size_bytes + kEntryOverheadBytes <= capacity_bytes_;
+  }
+
   // Returns false if it stopped early, to bound the time for which it holds the lock.
   bool ApproachCapacity(size_t capacity_bytes) {
     const std::lock_guard lock(mutex_);
@@ -391,6 +396,10 @@ CacheValue MemoryCache::PeekEntry(const CacheKey& key) {
 void MemoryCache::InsertEntry(const CacheKey& key, CacheValue value, size_t size_bytes,
                               CacheRetention retention) {
   GetShard(key).InsertEntry(key, std::move(value), size_bytes, retention);
+}
+
+bool MemoryCache::HasFreeCapacity(const CacheKey& key, size_t size_bytes) {
+  return GetShard(key).HasFreeCapacity(size_bytes);
 }
 
 CacheValue MemoryCache::EraseEntry(const CacheKey& key) { return GetShard(key).EraseEntry(key); }

@@ -12,7 +12,7 @@ namespace wakedb {
 
 // A kBlock is compressed, as in its layer. A kDecodedPage is a page of a layer that no query has
 // read yet.
-enum class CacheKind : uint8_t { kPage, kBlock, kDecodedPage, kIndex, kPack };
+enum class CacheKind : uint8_t { kPage, kBlock, kDecodedPage, kIndex, kPack, kInteriorPages };
 
 struct CacheKey {
   // The database that reads the entry, so forks share nothing.
@@ -65,6 +65,8 @@ class MemoryCache {
   // Replaces the value of an existing key, whose size must be the same.
   void InsertEntry(const CacheKey& key, CacheValue value, size_t size_bytes,
                    CacheRetention retention = CacheRetention::kNormal);
+  // Whether the open databases leave room for such an entry.
+  bool HasFreeCapacity(const CacheKey& key, size_t size_bytes);
   // Returns the value that the key had.
   CacheValue EraseEntry(const CacheKey& key);
 

@@ -1,10 +1,13 @@
 #include "tests/fuzz/layer_target.h"
 
+#include "base/checksum.h"
 #include "runtime/simulation/simulation.h"
 #include "storage/btree_page.h"
+#include "storage/cache/interior_page_extractor.h"
 #include "storage/database_file.h"
 #include "storage/layer/block_format.h"
 #include "storage/layer/layer_builder.h"
+#include "storage/layer_key.h"
 #include "tests/fuzz/payloads.h"
 
 namespace wakedb {
@@ -46,6 +49,28 @@ std::string BuildPage(PageNumber page_number) {
   return image;
 }
 
+// Walks the layer's trees, and decodes an object with the frame of the root.
+void ExerciseInteriorPages(const LayerBuilder::EncodedLayer& layer, LayerInfo info) {
+  info.inline_index = layer.index;
+  const StoredSnapshot snapshot{
+      .page_size = kPageSize, .commit = {.page_count = kPageCount * 64}, .layers = {info}};
+  InteriorPageExtractor extractor(snapshot, [&](const LayerInfo&, ByteRange range) {
+    return std::string(SliceBytes(layer.bytes, range));
+  });
+  RunSimulation(
+      1, [&](Simulation&) { CheckStep(extractor.SelectPages().has_value(), "SelectPages"); });
+  const std::optional<std::string> object = extractor.ExtractPages(0, std::array{kRootPage});
+  CheckStep(object.has_value(), "ExtractPages");
+  if (!object) return;
+  const std::string frames =
+      InterceptPayload("interior", std::string_view(*object).substr(kBlockChecksumBytes));
+  const uint64_t fingerprint = ComputeLayerFingerprint(info.id);
+  std::string bytes;
+  AppendFixed(bytes, ComputeChecksum(frames, InteriorPages::ComputeFingerprint(fingerprint)));
+  const auto pages = InteriorPages::DecodeObject(fingerprint, bytes + frames);
+  CheckStep(pages && pages->DecodePage(kRootPage, kPageSize), "InteriorPages");
+}
+
 }  // namespace
 
 void RunLayerTarget() {
@@ -83,6 +108,7 @@ void RunLayerTarget() {
   }
   WAKEDB_CHECK(exact_page_count == kPageCount || !has_replaced_page);
   CheckStep(exact_page_count == kPageCount, "DecodePage");
+  ExerciseInteriorPages(layer, info);
 }
 
 }  // namespace wakedb

@@ -95,7 +95,7 @@ const std::map<std::string, FuzzTarget>& GetFuzzTargets() {
       {"text",
        {RunTextTarget,
         {"json", "key", "claims", "jwt", "baton", "stream URL", "frame bytes", "fragment"}}},
-      {"layer", {RunLayerTarget, {"page", "WKLY", "block"}}},
+      {"layer", {RunLayerTarget, {"page", "WKLY", "block", "interior"}}},
       {"cache", {RunCacheTarget, {"WKDC"}}},
       {"tiers", {RunTiersTarget, {"peer frame", "WKCS"}}},
       {"client", {RunClientTarget, {"request body", "message", "socket bytes"}}},

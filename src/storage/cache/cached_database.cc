@@ -405,7 +405,11 @@ void CachedDatabase::UpdateSummary() {
   const Inventory inventory = ListLayers(snapshot);
   UpdateLocality(inventory);
   absl::flat_hash_set<uint64_t> fingerprints;
-  for (const LayerState& layer : inventory.layers) fingerprints.insert(layer.fingerprint);
+  for (const LayerState& layer : inventory.layers) {
+    fingerprints.insert(layer.fingerprint);
+    if (InteriorPages::IsWorthExtracting(*layer.info))
+      fingerprints.insert(InteriorPages::ComputeFingerprint(layer.fingerprint));
+  }
   if (const auto bundle = IndexBundle::DescribeBundle(*snapshot))
     fingerprints.insert(bundle->GetFingerprint());
   lock.lock();

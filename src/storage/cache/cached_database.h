@@ -5,6 +5,7 @@
 
 #include "storage/cache/block_source.h"
 #include "storage/cache/database_cache_file.h"
+#include "storage/cache/interior_pages.h"
 #include "storage/pack/pack_format.h"
 
 namespace wakedb {
@@ -53,6 +54,10 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
   bool ReadLayer(const LayerInfo& layer, uint64_t fingerprint, ByteRange range,
                  absl::FunctionRef<bool(std::string)> accept_bytes);
   bool ReadPack(PackKind kind, absl::FunctionRef<bool(std::string)> accept_bytes);
+  // Returns nothing if the disk lacks them, or if `accepts_size` refuses their size in bytes. A
+  // ReadLayer() of the layer must precede it. Suspends.
+  std::optional<InteriorPages> ReadInteriorPages(const LayerInfo& layer,
+                                                 absl::FunctionRef<bool(size_t)> accepts_size);
   // The last value of KeepManifest(), or nothing. Suspends.
   std::string ReadManifest();
 
@@ -105,6 +110,11 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
   bool WaitUntilAllLoaded();
   // Queues a write of the IndexBundle if a local database lacks it. Suspends.
   void BuildIndexBundle();
+  // Returns the current snapshot if the disk has all of its layers, its own file lacks the
+  // InteriorPages of one, and the next function has not tried it. Otherwise returns null.
+  std::shared_ptr<const StoredSnapshot> FindSnapshotToExtract();
+  // Queues writes of those objects. Suspends, for about a second in a database of 2 GB.
+  void ExtractInteriorPages(const StoredSnapshot& snapshot);
   // Applies the hits and snapshots since the last call.
   void UpdateSummary();
   // Suspends, and returns the size of the header that it wrote.
@@ -130,6 +140,8 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
                       absl::FunctionRef<bool(std::string)> accept_bytes);
   bool ReadObject(uint64_t fingerprint, ByteRange range,
                   absl::FunctionRef<bool(std::string)> accept_bytes);
+  // Whether its own file has the whole layer, but not its InteriorPages.
+  bool LacksInteriorPages(const LayerInfo& layer);
   Inventory ListLayers(std::shared_ptr<const StoredSnapshot> snapshot);
   void UpdateLocality(const Inventory& inventory);
   void QueueWrite(const CachedObjectInfo& info, uint64_t offset, SharedBytes bytes);
@@ -168,6 +180,8 @@ class CachedDatabase : public std::enable_shared_from_this<CachedDatabase> {
   TimePoint copy_retry_time_ ABSL_GUARDED_BY(mutex_) = TimePoint::min();
   // The fingerprint of the last IndexBundle that it has tried to build.
   uint64_t attempted_bundle_ ABSL_GUARDED_BY(mutex_) = 0;
+  // Of the snapshot of the last ExtractInteriorPages().
+  std::optional<uint64_t> extracted_version_ ABSL_GUARDED_BY(mutex_);
   // These are by fingerprint.
   absl::flat_hash_map<uint64_t, uint32_t> miss_counts_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_set<uint64_t> unlisted_layers_ ABSL_GUARDED_BY(mutex_);

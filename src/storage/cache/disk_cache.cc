@@ -349,8 +349,23 @@ bool DiskCache::MaintainDatabase(const std::shared_ptr<CachedDatabase>& database
   PublishSummary(*database);
   const auto copy = database->SelectCopy();
   if (copy) OfferCopy({copy->rank, database});
+  const bool is_extraction_pending = !TryStartExtraction(database);
   // A pinned database can lose its turn, and no miss will offer it again.
-  return file.HasUnsavedChanges() || (copy && database->GetSummary().is_pinned);
+  return file.HasUnsavedChanges() ||
+         ((copy || is_extraction_pending) && database->GetSummary().is_pinned);
+}
+
+bool DiskCache::TryStartExtraction(const std::shared_ptr<CachedDatabase>& database) {
+  std::shared_ptr<const StoredSnapshot> snapshot = database->FindSnapshotToExtract();
+  if (!snapshot) return true;
+  if (GetRuntime().HasWakeBacklog() || is_extracting_.exchange(true)) return false;
+  SpawnFiberOnAnyWorker(
+      [self = shared_from_this(), database, snapshot = std::move(snapshot)] {
+        database->ExtractInteriorPages(*snapshot);
+        self->is_extracting_ = false;
+      },
+      WorkTag{WorkClass::kBackground});
+  return true;
 }
 
 void DiskCache::OfferCopy(CopyCandidate candidate) {

@@ -80,6 +80,8 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
   void MaintainScheduledDatabases();
   // Returns whether it needs another round.
   bool MaintainDatabase(const std::shared_ptr<CachedDatabase>& database);
+  // Returns false if the database's InteriorPages must wait for another round of its maintenance.
+  bool TryStartExtraction(const std::shared_ptr<CachedDatabase>& database);
   // A full queue drops its lowest candidate.
   void OfferCopy(CopyCandidate candidate);
   void RunCopies();
@@ -97,6 +99,8 @@ class DiskCache : public std::enable_shared_from_this<DiskCache> {
   std::atomic<bool> is_started_ = false;
   // Whether the workers' recent utilization is high.
   std::atomic<bool> is_busy_ = false;
+  // One extraction runs at a time, so they add one read to the disk's queue.
+  std::atomic<bool> is_extracting_ = false;
   // Held from the selection of victims to their removal.
   FiberMutex eviction_mutex_;
   FiberMutex maintenance_mutex_;

@@ -6,23 +6,21 @@
 namespace wakedb {
 namespace {
 
-constexpr size_t kChecksumBytes = sizeof(uint64_t);
-
 // Pads the block that starts at `offset`, and fills in its checksum.
 void FinishBlock(std::string& bytes, size_t offset, uint64_t seed) {
   bytes.resize((bytes.size() + kBlockAlignment - 1) / kBlockAlignment * kBlockAlignment);
   const uint64_t checksum =
-      ComputeChecksum(std::string_view(bytes).substr(offset + kChecksumBytes), seed);
-  std::memcpy(&bytes[offset], &checksum, kChecksumBytes);
+      ComputeChecksum(std::string_view(bytes).substr(offset + kBlockChecksumBytes), seed);
+  std::memcpy(&bytes[offset], &checksum, kBlockChecksumBytes);
 }
+
+}  // namespace
 
 PageRef DecodePageFrame(std::string_view frame, uint32_t page_size) {
   if (frame.size() == page_size) return CopyPage(frame);
   auto image = AllocatePage(page_size);
   return DecompressExactly(frame, {image.get(), page_size}) ? std::move(image) : nullptr;
 }
-
-}  // namespace
 
 std::string EncodePageFrame(std::string_view image) {
   const std::string frame = CompressBytes(image);
@@ -33,7 +31,7 @@ std::string EncodePageFrame(std::string_view image) {
 void AppendBlock(std::string& layer_bytes, uint64_t fingerprint, uint32_t block_number,
                  std::span<const PageFrame> frames) {
   const size_t offset = layer_bytes.size();
-  layer_bytes.append(kChecksumBytes, '\0');
+  layer_bytes.append(kBlockChecksumBytes, '\0');
   for (const PageFrame& frame : frames) {
     AppendVarint(layer_bytes, frame.page_number);
     AppendLengthPrefixed(layer_bytes, frame.bytes);
@@ -50,7 +48,7 @@ bool HasValidChecksum(uint64_t fingerprint, uint32_t block_number, std::string_v
 
 std::string_view BlockReader::FindFrame(PageNumber page_number) const {
   if (index_.HasBlockFrames()) return {};
-  ByteReader reader(block_.substr(kChecksumBytes));
+  ByteReader reader(block_.substr(kBlockChecksumBytes));
   while (const uint64_t stored_number = reader.ReadVarint()) {
     const std::string_view frame = reader.ReadLengthPrefixed();
     if (stored_number == page_number) return frame;
@@ -68,7 +66,7 @@ Result<PageRef> BlockReader::DecodePage(PageNumber page_number) {
 
 PageRef BlockReader::DecodeVersion1Page(PageNumber page_number) {
   if (images_.empty()) {
-    ByteReader reader(block_.substr(kChecksumBytes));
+    ByteReader reader(block_.substr(kBlockChecksumBytes));
     images_ = DecompressBytes(reader.ReadLengthPrefixed(), kMaxBlockBytes).value_or("");
   }
   const uint64_t page_size = index_.GetPageSize();

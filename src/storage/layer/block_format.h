@@ -12,9 +12,13 @@ namespace wakedb {
 
 // Uncompressed.
 inline constexpr size_t kMaxBlockBytes = 512 * kKiB;
+// The checksum precedes the frames.
+inline constexpr size_t kBlockChecksumBytes = sizeof(uint64_t);
 
 // Returns the image compressed, or unchanged if that is not shorter.
 std::string EncodePageFrame(std::string_view image);
+// Returns null unless `frame` is a result of that function for an image of `page_size` bytes.
+PageRef DecodePageFrame(std::string_view frame, uint32_t page_size);
 
 struct PageFrame {
   PageNumber page_number = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/cache/interior_pages.h"
 #include "storage/layer/layer_index.h"
 #include "storage/memory_cache.h"
 
@@ -65,7 +66,25 @@ class LayerCache {
                         CacheRetention::kTransient);
   }
 
+  std::shared_ptr<const InteriorPages> FindInteriorPages(uint64_t fingerprint) const {
+    return std::static_pointer_cast<const InteriorPages>(
+        cache_->FindEntry(MakeInteriorPagesKey(fingerprint)).data);
+  }
+  bool HasRoomForInteriorPages(uint64_t fingerprint, size_t size_bytes) const {
+    return cache_->HasFreeCapacity(MakeInteriorPagesKey(fingerprint), size_bytes);
+  }
+  void InsertInteriorPages(uint64_t fingerprint, InteriorPages pages) const {
+    const size_t size_bytes = pages.GetMemoryBytes();
+    cache_->InsertEntry(MakeInteriorPagesKey(fingerprint),
+                        {std::make_shared<const InteriorPages>(std::move(pages))}, size_bytes);
+  }
+
  private:
+  // The hash of a key ignores its kind, so the position differs from that of the index.
+  CacheKey MakeInteriorPagesKey(uint64_t fingerprint) const {
+    return {database_id_, fingerprint, UINT32_MAX, CacheKind::kInteriorPages};
+  }
+
   const std::shared_ptr<MemoryCache> cache_;
   const DatabaseId database_id_;
 };

@@ -1,5 +1,6 @@
 #include "storage/layer/layer_reader.h"
 
+#include "runtime/memory_budget.h"
 #include "storage/cache/cached_database.h"
 #include "storage/cached_copy_scope.h"
 #include "storage/layer/block_format.h"
@@ -14,6 +15,10 @@ namespace {
 constexpr size_t kMinLargeLayerBytes = 8 * kMiB;
 // The reader decodes a few pages sooner than a thread of the pool wakes up.
 constexpr size_t kMinPredecodedBytes = 64 * kKiB;
+// The reads of a database's first page load do not predict further ones.
+constexpr Duration kInteriorPagesDelay = 1s;
+// One read of a layer is no evidence of another. A load costs about as much as three such reads.
+constexpr uint8_t kReadsPerInteriorPagesLoad = 2;
 
 // Each block gets its own buffer, so that the cache can evict it by itself.
 Fetch::Outcome SplitIntoBlocks(const Fetch& fetch, const SharedBytes& bytes) {
@@ -140,9 +145,40 @@ SharedBytes LayerReader::ReadLocalBlock(const LayerHandle& layer, uint32_t block
     return true;
   };
   const ByteRange range = layer.index->GetByteRange(block_number, block_number + 1);
-  if (!ReadFromDisk(layer, range, accept_block))
+  if (ReadFromDisk(layer, range, accept_block)) {
+    CountDiskRead(layer);
+  } else {
     ReadFromSource(layer, range, SourceReadKind::kInline, accept_block);
+  }
   return block;
+}
+
+PageRef LayerReader::FindInteriorPage(const LayerHandle& layer, PageNumber page_number) const {
+  if (!has_loaded_interior_pages_ || !InteriorPages::IsWorthExtracting(*layer.info)) return nullptr;
+  const std::shared_ptr<const InteriorPages> pages = cache_.FindInteriorPages(layer.fingerprint);
+  return pages ? pages->DecodePage(page_number, layer.page_size) : nullptr;
+}
+
+void LayerReader::CountDiskRead(const LayerHandle& layer) const {
+  if (!InteriorPages::IsWorthExtracting(*layer.info) ||
+      GetTime() < creation_time_ + kInteriorPagesDelay) {
+    return;
+  }
+  std::atomic<uint8_t>& read_count =
+      disk_read_counts_[layer.fingerprint % disk_read_counts_.size()];
+  if (++read_count % kReadsPerInteriorPagesLoad != 0) return;
+  // The database's previous awake period may have left them in the cache.
+  if (!cache_.FindInteriorPages(layer.fingerprint)) {
+    // Most of these pages are never read, so they take only memory that is unused.
+    std::optional<InteriorPages> pages =
+        disk_->ReadInteriorPages(*layer.info, [&](size_t size_bytes) {
+          return cache_.HasRoomForInteriorPages(layer.fingerprint, size_bytes) &&
+                 !GetRuntime().GetMemoryBudget().IsResidentAbove(MemoryBudget::kOptionalTransfer);
+        });
+    if (!pages) return;
+    cache_.InsertInteriorPages(layer.fingerprint, *std::move(pages));
+  }
+  if (!has_loaded_interior_pages_) has_loaded_interior_pages_ = true;
 }
 
 bool LayerReader::ReadFromDisk(const LayerHandle& layer, ByteRange range,
@@ -214,10 +250,11 @@ Fetch::Outcome LayerReader::ReadBlocks(const Fetch& fetch) {
     outcome = SplitIntoBlocks(fetch, bytes);
     return outcome.status.has_value();
   };
-  if (ReadFromDisk(fetch.layer, fetch.range, accept_blocks) ||
-      ReadFromSource(fetch.layer, fetch.range, ClassifyFetch(fetch), accept_blocks)) {
+  if (ReadFromDisk(fetch.layer, fetch.range, accept_blocks)) {
+    if (ClassifyFetch(fetch) == SourceReadKind::kMiss) CountDiskRead(fetch.layer);
     return outcome;
   }
+  if (ReadFromSource(fetch.layer, fetch.range, ClassifyFetch(fetch), accept_blocks)) return outcome;
   Result<std::string> fetched = ReadFromStore(fetch);
   if (!fetched) return {.status = std::unexpected(std::move(fetched).error())};
   SharedBytes bytes = ShareBytes(*std::move(fetched));

@@ -32,6 +32,9 @@ class LayerReader {
   // Tries the cache, the manifest and the tree pack, and otherwise returns null. Never suspends.
   LayerIndexRef FindIndex(const LayerInfo& layer, uint64_t fingerprint, uint32_t page_size) const;
 
+  // Returns null unless the layer's InteriorPages are in memory and have the page. Never suspends.
+  PageRef FindInteriorPage(const LayerHandle& layer, PageNumber page_number) const;
+
   // Decodes and caches `bytes`. Returns null if they are damaged.
   LayerIndexRef DecodeIndex(const LayerInfo& layer, uint32_t page_size,
                             std::string_view bytes) const;
@@ -59,6 +62,8 @@ class LayerReader {
   bool ReadFromSource(const LayerHandle& layer, ByteRange range, SourceReadKind kind,
                       SharedAcceptor accept_bytes) const;
   bool ReadFromDisk(const LayerHandle& layer, ByteRange range, SharedAcceptor accept_bytes) const;
+  // Follows a query's read of the layer from this node's disk. It may load its InteriorPages.
+  void CountDiskRead(const LayerHandle& layer) const;
   void KeepOnDisk(const LayerHandle& layer, ByteRange range, SourceReadKind kind,
                   SharedBytes bytes) const;
   LayerIndexRef DecodeIndex(const LayerHandle& layer, const std::string& bytes,
@@ -72,6 +77,10 @@ class LayerReader {
   const std::shared_ptr<CachedDatabase> disk_;
   // That of `packs_`, or null.
   BlockSource* const source_;
+  const TimePoint creation_time_ = GetTime();
+  mutable std::atomic<bool> has_loaded_interior_pages_ = false;
+  // Indexed by a hash of the layer. The counters wrap.
+  mutable std::array<std::atomic<uint8_t>, 128> disk_read_counts_{};
   std::atomic<uint64_t> read_count_ = 0;
   std::atomic<uint64_t> read_bytes_ = 0;
 };

@@ -91,6 +91,11 @@ PageRef LayerSet::FindCachedPage(PageNumber page_number) const {
   if (!request) return nullptr;
   const uint64_t fingerprint = request->layer->fingerprint;
   if (PageRef image = state_->GetCache().FindDecodedPage(fingerprint, page_number)) return image;
+  if (PageRef image = state_->queue->GetReader().FindInteriorPage(*request->layer, page_number)) {
+    state_->GetCache().InsertDecodedPage(fingerprint, page_number, {image},
+                                         request->layer->page_size);
+    return image;
+  }
   request->block = state_->GetCache().FindBlock(fingerprint, request->block_number);
   return request->block ? DecodePage(*request, CachePolicy::kFill).value_or(nullptr) : nullptr;
 }
@@ -133,6 +138,8 @@ Result<DecodedPage> LayerSet::ReadPage(PageNumber page_number, ReadContext& cont
     const uint64_t fingerprint = request->layer->fingerprint;
     if (DecodedPage page = state_->GetCache().TakeDecodedPage(fingerprint, page_number); page.image)
       return page;
+    if (PageRef image = queue.GetReader().FindInteriorPage(*request->layer, page_number))
+      return DecodedPage{image};
     queue.ReadLocalBlock(*request, context);
     if (context.is_local_only && !request->block) {
       request->block = state_->GetCache().FindBlock(fingerprint, request->block_number);
