@@ -45,9 +45,17 @@ struct PrefetchKey {
   CacheKey key;
 };
 
+// A miss of a page is followed by a lookup of its decoded page. Without their object ids, both keys
+// hash to the same cache lines.
+uint64_t GetHashedObjectId(const CacheKey& key) {
+  return key.kind == CacheKind::kPage || key.kind == CacheKind::kDecodedPage ? 0 : key.object_id;
+}
+
 struct KeyHash {
   using is_transparent = void;  // NOLINT(readability-identifier-naming)
-  size_t operator()(const CacheKey& key) const { return absl::Hash<CacheKey>()(key); }
+  size_t operator()(const CacheKey& key) const {
+    return absl::HashOf(key.database_id.low, GetHashedObjectId(key), key.position);
+  }
   size_t operator()(const PrefetchKey& key) const { return (*this)(key.key); }
 };
 
@@ -87,6 +95,34 @@ class ScanDetector {
   uint32_t lookup_count_ = 0;
 };
 
+// A shard is held for about a microsecond, and a thread's sleep and wake-up cost over 20.
+class SpinningSharedMutex {
+ public:
+  void lock() {
+    if (!SpinUntil([&] { return mutex_.try_lock(); })) mutex_.lock();
+  }
+  void unlock() { mutex_.unlock(); }
+  void lock_shared() {
+    if (!SpinUntil([&] { return mutex_.try_lock_shared(); })) mutex_.lock_shared();
+  }
+  void unlock_shared() { mutex_.unlock_shared(); }
+
+ private:
+  static bool SpinUntil(const auto& try_lock) {
+    // A few microseconds.
+    constexpr int kMaxAttemptCount = 256;
+    for (int count = 0; count < kMaxAttemptCount; ++count) {
+      if (try_lock()) return true;
+#ifdef __x86_64__
+      __builtin_ia32_pause();
+#endif
+    }
+    return false;
+  }
+
+  std::shared_mutex mutex_;
+};
+
 prometheus::Gauge& GetSizeGauge() {
   static auto& gauge = RegisterGauge("wakedb_memory_cache_bytes",
                                      "Size of the cached pages, blocks and layer indexes.");
@@ -102,7 +138,7 @@ class alignas(64) MemoryCache::Shard {
 
   CacheValue FindEntry(const CacheKey& key, bool mark_referenced) {
     const std::shared_lock lock(mutex_);
-    const auto slot = entries_.find(key);
+    const SlotMap::iterator slot = FindSlot(key);
     if (slot == entries_.end()) return {};
     // The caller reads the data next. Its cache miss overlaps that of the reference count.
     __builtin_prefetch(slot->second.value.data.get());
@@ -132,6 +168,8 @@ class alignas(64) MemoryCache::Shard {
   void InsertEntry(const CacheKey& key, CacheValue value, size_t size_bytes,
                    CacheRetention retention) {
     const std::lock_guard lock(mutex_);
+    entries_.prefetch(key);
+    tenants_.prefetch(key.database_id);
     Slot& slot = entries_[key];
     std::swap(slot.value, value);
     std::unique_ptr<Entry>& entry = slot.entry;
@@ -156,7 +194,7 @@ class alignas(64) MemoryCache::Shard {
 
   CacheValue EraseEntry(const CacheKey& key) {
     const std::lock_guard lock(mutex_);
-    const auto slot = entries_.find(key);
+    const SlotMap::iterator slot = FindSlot(key);
     if (slot == entries_.end()) return {};
     CacheValue value = std::move(slot->second.value);
     DestroyEntry(*slot->second.entry);
@@ -228,6 +266,8 @@ class alignas(64) MemoryCache::Shard {
     std::unique_ptr<Entry> entry;
   };
 
+  using SlotMap = absl::flat_hash_map<CacheKey, Slot, KeyHash, KeyEqual>;
+
   template <typename Hook>
   struct Queue {
     void AppendEntry(Entry& entry) {
@@ -261,6 +301,12 @@ class alignas(64) MemoryCache::Shard {
 
   size_t GetSizeBytes() const { return SumQueueBytes(queues_); }
 
+  // The cache misses of the group and of the key's first slot overlap.
+  SlotMap::iterator FindSlot(const CacheKey& key) {
+    entries_.prefetch(key);
+    return entries_.find(key);
+  }
+
   void LinkEntry(Entry& entry) {
     queues_[entry.segment].AppendEntry(entry);
     entry.tenant->queues[entry.segment].AppendEntry(entry);
@@ -274,6 +320,7 @@ class alignas(64) MemoryCache::Shard {
   }
 
   void DestroyEntry(Entry& entry) {
+    entries_.prefetch(entry.key);
     UnlinkEntry(entry);
     GetSizeGauge().Decrement(entry.size_bytes);
     if (SumQueueBytes(entry.tenant->queues) == 0) {
@@ -331,8 +378,8 @@ class alignas(64) MemoryCache::Shard {
     }
   }
 
-  std::shared_mutex mutex_;
-  absl::flat_hash_map<CacheKey, Slot, KeyHash, KeyEqual> entries_;
+  SpinningSharedMutex mutex_;
+  SlotMap entries_;
   absl::flat_hash_map<DatabaseId, std::unique_ptr<Tenant>> tenants_;
   std::array<Queue<ShardHook>, kSegmentCount> queues_;
   // In the order in which they were closed.
@@ -352,7 +399,8 @@ MemoryCache::~MemoryCache() = default;
 
 MemoryCache::Shard& MemoryCache::GetShard(const CacheKey& key) {
   // Fibonacci hashing. absl::Hash differs between processes, so a simulation would not replay.
-  const uint64_t hash = (key.database_id.low + key.object_id + key.position) * 0x9e3779b97f4a7c15;
+  const uint64_t hash =
+      (key.database_id.low + GetHashedObjectId(key) + key.position) * 0x9e3779b97f4a7c15;
   return *shards_[(hash >> 32) * shards_.size() >> 32];
 }
 

@@ -4,10 +4,13 @@
 
 #include "base/compression.h"
 #include "base/envelope.h"
+#include "base/prefetch.h"
 #include "storage/layer_key.h"
 
 namespace wakedb {
 namespace {
+
+constexpr size_t kPrefetchedGroupBytes = 512;
 
 constexpr ObjectFormat kVersion1 = {"WKLY", 1};
 constexpr ObjectFormat kVersion2 = {"WKLY", 2};
@@ -187,8 +190,11 @@ void LayerIndex::ReadVersion2(ByteReader& reader, uint32_t page_count) {
 }
 
 std::optional<uint32_t> LayerIndex::FindBlock(PageNumber page_number) const {
+  // With many awake databases, an index has left the CPU's caches before its next search.
+  PrefetchMemory(this, sizeof(*this));
   const std::optional<uint32_t> ordinal = pages_.FindOrdinal(page_number);
   if (!ordinal) return std::nullopt;
+  PrefetchMemory(groups_.data(), std::min(std::span(groups_).size_bytes(), kPrefetchedGroupBytes));
   const auto [group_index, rank] = group_map_.GetOccurrence(*ordinal);
   const Group& group = groups_[group_index];
   if (!group.IsReordered()) return group.first_block + rank / group.pages_per_block;

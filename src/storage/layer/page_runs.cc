@@ -96,6 +96,12 @@ void PageRuns::VisitRuns(const Cursor& start, Visitor visit) const {
 }
 
 std::optional<uint32_t> PageRuns::FindOrdinal(PageNumber page_number) const {
+  // Most pages are in dense layers, whose checkpoint would be another cache miss.
+  if (run_count_ == 1) {
+    if (page_number > GetLastPage() || GetLastPage() - page_number >= GetPageCount())
+      return std::nullopt;
+    return GetPageCount() - 1 - (GetLastPage() - page_number);
+  }
   const auto next = std::ranges::lower_bound(checkpoints_, page_number, {}, &Cursor::previous_page);
   if (next == checkpoints_.begin()) return std::nullopt;
   uint32_t ordinal = std::prev(next)->ordinal;

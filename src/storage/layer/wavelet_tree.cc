@@ -1,7 +1,10 @@
 #include "storage/layer/wavelet_tree.h"
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
+
+#include "base/prefetch.h"
 
 namespace wakedb {
 
@@ -81,6 +84,10 @@ uint32_t WaveletTree::CountOnesBefore(uint64_t bit_index) const {
 
 WaveletTree::Occurrence WaveletTree::GetOccurrence(uint32_t position) const {
   const uint32_t symbol_count = nodes_.size() + 1;
+  // Each level would otherwise wait for its node, and then for its word.
+  constexpr size_t kMaxPrefetchedNodeCount = 16;
+  const auto top_nodes = std::span(nodes_).last(std::min(nodes_.size(), kMaxPrefetchedNodeCount));
+  PrefetchMemory(top_nodes.data(), top_nodes.size_bytes());
   uint32_t child = 2 * nodes_.size();
   while (child >= symbol_count) {
     const Node& node = nodes_[child - symbol_count];
