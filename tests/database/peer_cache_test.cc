@@ -176,6 +176,8 @@ TEST(PeerCache, TheRefillOfALostDiskYieldsToTheQueriesThatReadFromAPeer) {
       const TimePoint start_time = GetTime();
       EXPECT_EQ(cluster.ExecuteSql(node_ids[0], {sql}).value().GetInteger(), id);
       if (index > 0) max_latency = std::max(max_latency, GetTime() - start_time);
+      // The wake's first read can be answered before its claim, for which the next one would wait.
+      if (index == 0) SleepFor(100ms);
     }
     EXPECT_LT(ToMilliseconds(max_latency), 15);
     EXPECT_GT(cluster.GetDisk(node_ids[0]).GetAllocatedBytes(), 8 * kMiB);
