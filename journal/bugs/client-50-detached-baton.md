@@ -19,5 +19,10 @@ They send it the `close` with which a stream moves, so no peer message changes. 
 
 - **Tests:** `DriverGuardsTest.BatonOfAStoppedNodeRunsOneWrite`, `DriverGuardsTest.BatonOfALostTransactionRunsOneWriteOnAllNodes`.
 - **Cost:** One round trip in the region, for the first write of such a stream. If the recording node is unreachable, the write runs without a record.
-- **What remains:** The record is in memory. If its node stops, or the members change, between the two requests, the write runs twice (`open/client-50`).
-  Only a record that commits with the write closes that. It would change the log's format and add to every commit, and was not built. It would not cover `@libsql/client`, whose writes have no baton.
+
+## A node that stops after the first copy
+
+- **Symptom:** That record is in memory. If its node stopped between the two requests, the write ran twice.
+- **Fix:** From format level 5, the commit stores a key of its request ([design and cost](../repeated-requests.md)).
+- **Tests:** `RepeatedRequest.*`, `DriverGuardsTest.WriteIsNotRepeatedAfterItsNodeHasStopped`, `streams/write-runs-once-after-its-node-stops.js`, `specs/repeated_requests.pml`.
+- **Open:** A request without a baton (`open/client-50`), and a repetition after 2 minutes. The design has the reasons.

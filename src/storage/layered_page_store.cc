@@ -209,6 +209,7 @@ class LayeredPageStore final : public PageStore {
                        base_lsn);
     }
     snapshot.commit = visible->GetCommit();
+    snapshot.recent_requests.AddRecords(*records);
     const PageSet pages =
         visible->GetHistory()->ListChangedPages(visible->GetGeneration(), snapshot.commit.lsn);
     ASSIGN_OR_RETURN(const TransferPermit permit,

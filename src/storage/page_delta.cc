@@ -9,6 +9,9 @@ namespace {
 constexpr uint8_t kPayloadVersion = 1;
 // Written only with kDictionary.
 constexpr uint8_t kDictionaryPayloadVersion = 2;
+// Added to the version if the payload ends with the hash of a RequestKey.
+constexpr uint8_t kRequestKeyFlag = 0x40;
+constexpr uint8_t kOrphanedRequestFlag = 0x80;
 constexpr size_t kWordBytes = sizeof(uint64_t);
 constexpr size_t kStrideBytes = 64;
 // Most of a page is unchanged, and memcmp() uses the widest vectors that the CPU has.
@@ -113,6 +116,27 @@ std::string PageDeltaEncoder::TakePayload() {
   return std::move(payload_);
 }
 
+void AppendRequestKey(std::string& payload, const RequestKey& key) {
+  // Unlike an append, it does not double the capacity.
+  std::string extended;
+  extended.reserve(payload.size() + sizeof(key.hash));
+  AppendFixed<uint8_t>(
+      extended, payload.front() | kRequestKeyFlag | (key.is_orphaned * kOrphanedRequestFlag));
+  extended.append(payload, 1);
+  AppendFixed(extended, key.hash);
+  payload = std::move(extended);
+}
+
+std::optional<RequestKey> FindRequestKey(const LogRecord& record) {
+  const std::string_view payload = record.payload;
+  if (record.kind != RecordKind::kPageChanges || payload.size() <= sizeof(RequestKey::hash) ||
+      (payload.front() & kRequestKeyFlag) == 0) {
+    return std::nullopt;
+  }
+  ByteReader reader(payload.substr(payload.size() - sizeof(RequestKey::hash)));
+  return RequestKey{reader.ReadFixed<uint64_t>(), (payload.front() & kOrphanedRequestFlag) != 0};
+}
+
 Result<std::vector<PageDelta>> DecodePageDeltas(const LogRecord& record, uint32_t page_size,
                                                 PageNumber previous_page_count) {
   const auto make_error = [&](std::string_view cause) {
@@ -120,8 +144,12 @@ Result<std::vector<PageDelta>> DecodePageDeltas(const LogRecord& record, uint32_
                      record.commit.lsn, record.database_id.ToString(), cause);
   };
   if (record.kind != RecordKind::kPageChanges) return make_error("does not hold page changes");
-  ByteReader reader(record.payload);
-  const auto version = reader.ReadFixed<uint8_t>();
+  const bool has_key = FindRequestKey(record).has_value();
+  std::string_view changes = record.payload;
+  if (has_key) changes.remove_suffix(sizeof(RequestKey::hash));
+  ByteReader reader(changes);
+  auto version = reader.ReadFixed<uint8_t>();
+  if (has_key) version &= ~(kRequestKeyFlag | kOrphanedRequestFlag);
   if (version != kPayloadVersion && version != kDictionaryPayloadVersion) {
     return make_error(fmt::format("has unsupported payload version {}", version));
   }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "log/record.h"
+#include "storage/recent_requests.h"
 
 namespace wakedb {
 
@@ -51,6 +52,10 @@ class PageDeltaEncoder {
   size_t image_bytes_ = 0;
   PageNumber previous_page_number_ = 0;
 };
+
+// Adds `key` to a result of TakePayload(). It needs format level 5.
+void AppendRequestKey(std::string& payload, const RequestKey& key);
+std::optional<RequestKey> FindRequestKey(const LogRecord& record);
 
 // Validates the whole payload, including that it has an image of every page after
 // `previous_page_count`. Fails with kCorrupt.

@@ -23,6 +23,8 @@ struct PageCommit {
   size_t image_bytes = 0;
   // Set by EncodeCommit(). It points into `record`, which gets its final time when it is appended.
   WallTime* commit_time = nullptr;
+  // Likewise, for AppendRequestKey().
+  std::string* payload = nullptr;
 };
 
 // Of the records after the base.

@@ -243,6 +243,7 @@ Result<PageCommit> SpillingWriteSet::EncodeCommit(DatabaseId database_id, Epoch 
   auto record = std::make_shared<LogRecord>(
       LogRecord{database_id, epoch, MakeCommitInfo(unchanged_checksum ^ changed_checksum),
                 RecordKind::kPageChanges, encoder.TakePayload()});
+  commit.payload = &record->payload;
   commit.commit_time = &record->commit.commit_time;
   commit.record = std::move(record);
   return commit;

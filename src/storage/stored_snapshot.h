@@ -8,6 +8,7 @@
 #include "base/serialization.h"
 #include "log/record.h"
 #include "storage/database_header.h"
+#include "storage/recent_requests.h"
 
 namespace wakedb {
 
@@ -112,6 +113,7 @@ struct StoredSnapshot {
   // Oldest first: the last layer that holds a page has its image.
   std::vector<LayerInfo> layers;
   SnapshotLineage lineage;
+  RecentRequests recent_requests;
 
   uint64_t GetSizeBytes() const { return uint64_t{commit.page_count} * page_size; }
   StorageId GetStorageId(DatabaseId database_id) const {
@@ -121,6 +123,7 @@ struct StoredSnapshot {
 
   bool operator==(const StoredSnapshot&) const = default;
   WAKEDB_FIELDS(page_size, commit, layers, lineage)
+  WAKEDB_FIELDS_V5(recent_requests)
 };
 
 // Page buffers and divisions depend on the page size, wherever a snapshot comes from.

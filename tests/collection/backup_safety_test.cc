@@ -239,6 +239,21 @@ TEST(BackupCluster, AnotherClustersBackupIsNeitherPreferredNorErased) {
   });
 }
 
+TEST(BackupCluster, BelowLevel5RestoresNoBackupOfThatLevel) {
+  RunWithBackups(MakeQuietOptions(), [](BackupFixture& fixture) {
+    ASSERT_OK_AND_ASSIGN(const CommitToken token, CreateInRegion(fixture, "db", {}));
+    TestClusterOptions options = MakeQuietOptions();
+    options.regions = {"old"};
+    options.backup_store = fixture.cluster.GetBackupStore();
+    options.get_format_level = [](const std::string&) { return FormatLevel::kV4; };
+    TestCluster cluster(fixture.cluster.GetSimulation(), options);
+    EXPECT_ERROR(
+        cluster.CallAdministration("old-0", &Administration::RestoreBackup, "db",
+                                   BackupSelection{"db", token.database_id}, DatabaseSettings()),
+        ErrorCode::kUnavailable, "needs format level 5");
+  });
+}
+
 TEST(BackupCluster, IsRecordedOnceEveryNodeIsUpgraded) {
   TestClusterOptions options = MakeQuietOptions();
   options.database.backup.scan_interval = 5s;

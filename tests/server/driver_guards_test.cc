@@ -159,6 +159,29 @@ TEST_F(DriverGuardsTest, BatonOfAStoppedNodeRunsOneWrite) {
   });
 }
 
+TEST_F(DriverGuardsTest, WriteIsNotRepeatedAfterItsNodeHasStopped) {
+  // One of the two nodes is also the primary.
+  for (const size_t stream_node_index : {0, 1}) {
+    nodes = {};
+    node_index = 0;
+    RunWithNodes([&] {
+      UseLibsql();
+      node_index = stream_node_index;
+      const Json baton = GetBodyField(SendVersion3({MakeExecute("SELECT 1")}), "/baton");
+      EXPECT_EQ(SendVersion3({MakeExecute(kInsert)}, baton).status, 200);
+      nodes[node_index].process->SetPaused(true);
+      SleepFor(10s);
+      node_index = 1 - node_index;
+      const HttpResponse response = SendVersion3({MakeExecute(kInsert)}, baton);
+      EXPECT_EQ(GetBodyField(response, "/results/0/error/code"), "OUTCOME_UNKNOWN");
+      EXPECT_EQ(CountRows(), 1);
+      // The driver continues with the baton of the refusal.
+      SendVersion3({MakeExecute(kInsert)}, GetBodyField(response, "/baton"));
+      EXPECT_EQ(CountRows(), 2);
+    });
+  }
+}
+
 TEST_F(DriverGuardsTest, BatonOfALostTransactionRunsOneWriteOnAllNodes) {
   RunWithNodes([&] {
     // Enough streams for each node to record some batons.

@@ -77,6 +77,9 @@ Result<BackupPoint> SelectBackupPoint(const AdministrationContext& context,
   const TimePoint deadline = MakeDeadline();
   for (Backoff backoff(1s, 250ms);;) {
     ASSIGN_OR_RETURN(BackupPoint backup, FindBackupPoint(context.node, selection, MakeDeadline()));
+    // Its records and snapshots can have request keys, which the restore would store.
+    if (backup.record.cluster.IsKnown())
+      RETURN_IF_ERROR(context.node.RequireUpgradedCluster("this backup", FormatLevel::kV5));
     RETURN_IF_ERROR(CheckBackupSelection(context, selection, backup.record));
     if (!backup.MayEndBeforeTimestamp()) return backup;
     if (!original || original->database_id != backup.record.database_id) {

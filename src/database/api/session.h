@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "database/api/freshness.h"
+#include "database/api/repeatable_request.h"
 #include "database/api/stream_state.h"
 #include "sql/connection.h"
 #include "sql/pragmas.h"
@@ -22,6 +23,8 @@ struct QueryRequest {
   // When the client's authentication token was issued, or zero if that is unknown. Absent if the
   // database's revocations do not apply to the client.
   std::optional<WallTime> token_issue_time;
+  // Only from format level 5.
+  std::optional<RepeatableRequest> repeatable;
 
   // The remaining fields are not serialized.
   // A state that the client has seen elsewhere. Like the session's own token, and unlike
@@ -35,6 +38,7 @@ struct QueryRequest {
 
   WAKEDB_FIELDS(program, freshness, is_read_only, closes_session)
   WAKEDB_FIELDS_V2(token_issue_time)
+  WAKEDB_FIELDS_V5(repeatable)
 };
 
 // Where a request's time went. The round counts include the nodes that routed it.

@@ -6,6 +6,7 @@
 #include "database/common/retry.h"
 #include "runtime/refusal.h"
 #include "storage/generation.h"
+#include "storage/page_delta.h"
 
 namespace wakedb {
 namespace {
@@ -493,15 +494,17 @@ Lsn Primary::StartTrackingRowids() {
   return untracked_lsn_;
 }
 
-Status Primary::CommitWrite(WriteSet& write_set, ReadContext& context, Duration max_wait_time) {
+Status Primary::CommitWrite(WriteSet& write_set, ReadContext& context, Duration max_wait_time,
+                            const std::optional<RequestKey>& request_key) {
   const Duration timeout = std::min(max_wait_time, GetNode().options.request_timeout);
   if (write_set.IsBulk()) {
     RETURN_IF_ERROR(WaitForProof(GetTime() + timeout));
     RETURN_IF_ERROR(FlushTail());
-    return snapshots_.CommitBulkWrite(write_set, context);
+    return snapshots_.CommitBulkWrite(write_set, context, request_key);
   }
   ASSIGN_OR_RETURN(PageCommit commit,
                    GetPages().EncodeCommit(write_set, snapshots_.GetEpoch(), context));
+  if (request_key) AppendRequestKey(*commit.payload, *request_key);
   const TimePoint deadline = GetTime() + timeout;
   RETURN_IF_ERROR(ReserveTail(GetRecordBytes(*commit.record), deadline));
   return pipeline_.AppendPageCommit(std::move(commit), GetNode().clock, deadline);

@@ -8,6 +8,7 @@
 #include "database/api/administration.h"
 #include "database/common/database_copy.h"
 #include "database/primary/commit_pipeline.h"
+#include "database/primary/repetition_guard.h"
 #include "database/primary/snapshot_writer.h"
 #include "database/primary/unlock_policy.h"
 #include "database/primary/write_queue.h"
@@ -146,7 +147,9 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   std::shared_ptr<WriteTransaction> BeginUnlockedWrite() { return CreateTransaction(false); }
   // Needs the write lock. After an error the commit did not and will not take effect.
   Status CommitWrite(WriteSet& write_set, ReadContext& context,
-                     Duration max_wait_time = Duration::max());
+                     Duration max_wait_time = Duration::max(),
+                     const std::optional<RequestKey>& request_key = std::nullopt);
+  RepetitionGuard& GetRepetitionGuard() { return repetition_guard_; }
   WriteQueue& GetWriteQueue() { return *write_queue_; }
   UnlockPolicy& GetUnlockPolicy() { return unlock_policy_; }
   CommitPipeline& GetPipeline() { return pipeline_; }
@@ -218,6 +221,7 @@ class Primary final : public DatabaseCopy, public std::enable_shared_from_this<P
   CommitPipeline pipeline_;
   SnapshotWriter snapshots_;
   UnlockPolicy unlock_policy_;
+  RepetitionGuard repetition_guard_{GetPages(), GetNode().clock};
   RowidAllocator rowid_allocator_{pipeline_.GetConfirmedLsn()};
   std::atomic<Lsn> untracked_lsn_ = std::numeric_limits<Lsn>::max();
   StarvationDetector starvation_detector_;

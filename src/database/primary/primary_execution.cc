@@ -41,6 +41,11 @@ class PrimaryExecution {
     Status executed = driver_.ExecuteProgram(context);
     if (!executed && host_.HasStoppedForIndexRebuild()) executed = RestartAfterRebuild(context);
     RecordUsage(context, executed);
+    // The other copy's commit can leave this one a constraint error, or no row to change.
+    if (executed && query_.request.repeatable && !query_.envelope.is_stateless_read &&
+        !HasCommitted() && !binding_.IsInTransaction()) {
+      RETURN_IF_ERROR(primary_.GetRepetitionGuard().CheckRequest(*query_.request.repeatable));
+    }
     // A missing layer is damage only if this is still the owner: a successor collects old layers.
     if (executed.HasError(ErrorCode::kCorrupt)) RETURN_IF_ERROR(validator_.ConfirmOwnership());
     // A statement can exceed a limit, or stop SQLite, because of what it has read.

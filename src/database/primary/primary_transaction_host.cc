@@ -127,15 +127,22 @@ Status PrimaryTransactionHost::CommitWrite(WriteSet& write_set) {
   // A rebuild of stale indexes has a later deadline.
   read_context_.deadline =
       std::max(read_context_.deadline, GetTime() + node_.options.sql.write_statement_timeout);
+  // Another copy of the request may have committed since this one started.
+  std::optional<RequestKey> request_key;
+  if (query_.request.repeatable && !validator_.HasCommitted()) {
+    RETURN_IF_ERROR(primary_.GetRepetitionGuard().CheckRequest(*query_.request.repeatable));
+    request_key = query_.request.repeatable->key;
+  }
   binding_.write_transaction.lock()->GetRowids().PrepareCommit();
-  if (Status committed =
-          primary_.CommitWrite(write_set, read_context_, wait_budget_.GetRemainingTime());
+  if (Status committed = primary_.CommitWrite(write_set, read_context_,
+                                              wait_budget_.GetRemainingTime(), request_key);
       !committed) {
     // An unconfirmed layer upload commits nothing.
     RuleOutCommit(committed.error());
     return committed;
   }
   validator_.RecordCommit(lsn);
+  if (request_key) primary_.GetRepetitionGuard().RecordCommit(*request_key, lsn);
   binding_.write_transaction.lock()->GetRowids().RecordCommit();
   // A deferred transaction that moved to the head has set it again since BeginWrite().
   cursor_snapshot_.reset();

@@ -156,7 +156,8 @@ Status SnapshotWriter::UpdateWakePacks() {
   return database_.GetPages().UpdateWakePacks(context);
 }
 
-Status SnapshotWriter::CommitBulkWrite(WriteSet& write_set, ReadContext& context) {
+Status SnapshotWriter::CommitBulkWrite(WriteSet& write_set, ReadContext& context,
+                                       const std::optional<RequestKey>& request_key) {
   RETURN_IF_ERROR(pipeline_.WaitForConfirmation(write_set.GetBase()->GetCommit().lsn,
                                                 GetTime() + node_.options.commit_timeout));
   const std::lock_guard lock(mutex_);
@@ -165,6 +166,9 @@ Status SnapshotWriter::CommitBulkWrite(WriteSet& write_set, ReadContext& context
                    database_.GetPages().UploadBulkCommit(write_set, epoch_, context));
   ASSIGN_OR_RETURN(const WallTime commit_time, node_.clock.GetCommitTime());
   SetBulkCommitTime(commit_time, snapshot);
+  if (request_key)
+    snapshot.recent_requests.AddRequest(*request_key, snapshot.commit.lsn, commit_time);
+  snapshot.recent_requests.TrimEntries(commit_time);
   // G4: a compaction that starts from now on has at least the LSN of this commit's base.
   if (!is_compacting_) snapshot.lineage.floor = {epoch_, snapshot.commit.lsn - 1};
   const auto record = std::make_shared<const LogRecord>(LogRecord{

@@ -48,7 +48,8 @@ class SnapshotWriter {
   // Needs no ownership, so it may follow ReleaseEpoch().
   Status UpdateWakePacks();
   // Uploads the write set as layers and appends the record that names them. Needs the write lock.
-  Status CommitBulkWrite(WriteSet& write_set, ReadContext& context);
+  Status CommitBulkWrite(WriteSet& write_set, ReadContext& context,
+                         const std::optional<RequestKey>& request_key);
 
   // Since the database's creation. Every write of the manifest stores it. Neither suspends.
   Usage GetTotalUsage();

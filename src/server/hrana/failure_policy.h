@@ -31,6 +31,8 @@ struct HranaHttpRequest {
   Pipeline pipeline;
   bool is_decoded = false;
   size_t body_bytes = 0;
+  // Of the body, which includes the baton. Absent without a baton that names one request.
+  std::optional<RequestKey> key;
   // From the baton, or else from the URL.
   SessionCheckpoint checkpoint;
   // The client needs another baton, because it has not received the response to this one.

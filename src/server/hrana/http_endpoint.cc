@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 
+#include "base/checksum.h"
 #include "base/error_effect.h"
 #include "base/sha256.h"
 #include "runtime/backoff.h"
@@ -218,6 +219,8 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
   ASSIGN_OR_RETURN(const Baton baton,
                    VerifyBaton(*request.pipeline.baton, database_name, cluster_secret_));
   request.checkpoint = baton.checkpoint;
+  if (baton.sequence_number > 0 && membership_.GetFormatLevel() >= FormatLevel::kV5)
+    request.key = {.hash = ComputeChecksum(body)};
   const StreamState& state = request.checkpoint.state;
   const bool is_local = baton.incarnation == peers_.GetLocalNode()->incarnation;
   if (!request.refusal) {
@@ -238,8 +241,9 @@ Status HranaHttpEndpoint::DispatchRequest(HttpExchange& exchange, std::string_vi
     }
     return HandleRefusedBaton(request, baton, stream.error(), exchange);
   }
-  return is_forwarded ? ClaimAndResumeStream(request, baton, exchange)
-                      : ForwardRequest(request, baton, body, exchange);
+  if (!is_forwarded) return ForwardRequest(request, baton, body, exchange);
+  if (request.key) request.key->is_orphaned = true;
+  return ClaimAndResumeStream(request, baton, exchange);
 }
 
 Status HranaHttpEndpoint::StartStream(Request& request, HttpExchange& exchange) {
@@ -316,6 +320,7 @@ Status HranaHttpEndpoint::ResumeOrphanedStream(Request& request, const Baton& ba
       (!pipeline.UsesStoredSql() && !AnalyzeEffects(pipeline.program).may_write)) {
     return ResumeStream(request, baton, exchange);
   }
+  if (request.key) request.key->is_orphaned = true;
   const NodeRef local_node = peers_.GetLocalNode();
   const NodeRef recorder = SelectBatonRecorder(membership_, local_node, baton, *pipeline.baton);
   return recorder->id == local_node->id ? ClaimAndResumeStream(request, baton, exchange)
@@ -446,6 +451,8 @@ Status HranaHttpEndpoint::ServeOnStream(Request& request, HttpStream& stream,
     request.refusal = std::move(admitted);
   }
   Status status = ExecuteRequest(request, stream, responder);
+  if (!status && request.keeps_baton && IsRepeatedRequestError(status.error()))
+    request.has_lost_response = true;
   if (!status) stream.libsql_limit.ExplainError(status.error());
   if (!status && !responder.HasSentBaton()) session.AcknowledgeError(request_phase);
   if (request.keeps_baton && request.is_version_3) {
@@ -495,6 +502,11 @@ Status HranaHttpEndpoint::ExecuteRequest(Request& request, HttpStream& stream,
   RETURN_IF_ERROR(responder.ResolveSqlTexts(
       pipeline, query.closes_session ? std::string_view() : request.database_name));
   query.program = std::move(pipeline.program);
+  // No copy of a plain COMMIT finds the transaction again.
+  if (request.key && (stream.session->GetState().phase != TransactionPhase::kOpen ||
+                      AnalyzeEffects(query.program).may_write)) {
+    query.repeatable = {*request.key, request.checkpoint.token.value_or(CommitToken()).lsn};
+  }
   const absl::Cleanup restore_program = [&] { pipeline.program = std::move(query.program); };
   if (stream.session->GetState().phase != TransactionPhase::kOpen)
     RETURN_IF_ERROR(CheckTransactionIsVisible(request, query.program));

@@ -1,5 +1,6 @@
-// A node commits a write and stops, with its record of the baton. A proxy repeats the request on another node, which runs
-// it again. CONTROL=1 stops the node before the first request.
+// A node commits a write and stops, with its record of the baton. A proxy repeats the request on another node, which must not
+// run it again. CONTROL=1 stops the node before the first request.
+// Bug id: client-50.
 import { createDatabase, runStatements, waitUntilServing } from "../support/client_helpers.js";
 import { IS_CONTROL, reportVerdict, runPipeline, startCluster } from "../support/harness.js";
 
