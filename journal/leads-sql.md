@@ -14,7 +14,7 @@
 
 ## K9: a memory error inside an instance
 
-Open. Fewer connections are reused now, but a memory error that causes no failure leaves no trace that the node could check. A new
+[Partly fixed](bugs/known-09-memory-error-reaches-other-stream.md) since. Fewer connections are reused now, but a memory error that causes no failure leaves no trace that the node could check. A new
 instance for every transaction would confine it to one stream, at the cost of parsing the schema for each request. It would still
 not stop that transaction from committing damaged pages, because SQLite computes them.
 

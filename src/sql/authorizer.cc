@@ -12,11 +12,20 @@ bool IsEmulatedPragma(std::string_view name) {
   return rule != nullptr && (rule->substitute_sql != nullptr || rule->name == "data_version");
 }
 
+// The guest reports a module by its name too.
+bool IsIndexExtension(std::string_view function_name) {
+  return Token{function_name.substr(0, 3)} == "FTS" ||
+         Token{function_name.substr(0, 5)} == "RTREE" ||
+         Token{function_name.substr(0, 7)} == "GEOPOLY";
+}
+
 }  // namespace
 
 int SqlAuthorizer::AuthorizeAction(int action, Argument first, Argument second, Argument schema,
                                    bool is_in_trigger) {
   if (is_in_trigger && dropped_table_) dropped_table_->fires_triggers = true;
+  if (action == SQLITE_FUNCTION && IsIndexExtension(second.value_or("")))
+    has_used_index_extension_ = true;
   if (is_trusted_) return SQLITE_OK;
   const bool is_temporary = schema == "temp";
   switch (action) {

@@ -47,6 +47,9 @@ class SqlAuthorizer {
   // The table that the compiled statement drops, or null.
   const DroppedTable* GetDroppedTable() const { return dropped_table_.get(); }
   bool HasCreatedTemporaryObject() const { return has_created_temporary_object_; }
+  // Whether a table or function of FTS, R*Tree or Geopoly has been used. They parse their own
+  // binary formats, and have SQLite's known memory errors.
+  bool HasUsedIndexExtension() const { return has_used_index_extension_; }
 
  private:
   int AuthorizePragma(std::string_view name, Argument argument, bool is_temporary);
@@ -55,6 +58,7 @@ class SqlAuthorizer {
   StatementKind kind_ = StatementKind::kEmpty;
   bool is_trusted_ = false;
   bool has_created_temporary_object_ = false;
+  bool has_used_index_extension_ = false;
   InterceptedPragma intercepted_pragma_;
   std::unique_ptr<DroppedTable> dropped_table_;
   std::optional<SqlError> denial_;

@@ -113,6 +113,10 @@ class SqliteConnection final : public Connection {
            !state_->pragmas.HasReplacedLike() && state_->guest.has_temporary_database == 0;
   }
 
+  bool HasUsedIndexExtension() const override {
+    return state_ && state_->authorizer.HasUsedIndexExtension();
+  }
+
   uint64_t GetProgramCount() const override { return program_count_; }
 
   size_t GetMemoryBytes() const override {

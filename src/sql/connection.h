@@ -174,6 +174,8 @@ class Connection {
   virtual bool HasTemporaryState() const = 0;
   // For an unbound connection: whether another session would observe nothing of the earlier ones.
   virtual bool IsReusable() const = 0;
+  // Whether it has run FTS, R*Tree or Geopoly, and so is the likeliest to have a memory error.
+  virtual bool HasUsedIndexExtension() const = 0;
 
   virtual uint64_t GetProgramCount() const = 0;
   // Heap memory that SQLite holds for this connection.

@@ -79,6 +79,32 @@ SQL_TEST(SessionStateTest, ConnectionIsReusedOnlyAfterOrdinaryErrors) {
   EXPECT_FALSE(session.connection->IsReusable());
 }
 
+SQL_TEST(SessionStateTest, ConnectionReportsFullTextAndSpatialCode) {
+  TestDatabase database;
+  TestSession(database).RunScript(R"(
+      CREATE TABLE plain (a); CREATE TABLE logged (a);
+      CREATE VIRTUAL TABLE text3 USING fts3(a); CREATE VIRTUAL TABLE text5 USING fts5(a);
+      CREATE VIRTUAL TABLE terms USING fts5vocab(text5, row);
+      CREATE VIRTUAL TABLE box USING rtree(id, low, high); CREATE VIRTUAL TABLE shape USING geopoly;
+      CREATE VIEW search AS SELECT * FROM text5('a');
+      CREATE TRIGGER copy AFTER INSERT ON logged BEGIN INSERT INTO text5 VALUES (new.a); END)");
+  const auto uses_extension = [&](const char* sql) {
+    TestSession session(database);
+    session.RunScript(sql);
+    return session.connection->HasUsedIndexExtension();
+  };
+  for (const char* sql :
+       {"SELECT * FROM text3 WHERE a MATCH 'a'", "SELECT * FROM search", "SELECT * FROM terms",
+        "SELECT * FROM box", "SELECT * FROM shape", "INSERT INTO logged VALUES ('a')",
+        "PRAGMA integrity_check", "SELECT RTreeNode(1, x'0000')", "SELECT geopoly_area(x'00')"}) {
+    EXPECT_TRUE(uses_extension(sql)) << sql;
+  }
+  for (const char* sql : {"SELECT * FROM plain, logged, json_each('[1]')", "PRAGMA table_list",
+                          "INSERT INTO plain VALUES (1)"}) {
+    EXPECT_FALSE(uses_extension(sql)) << sql;
+  }
+}
+
 SQL_TEST(SessionStateTest, MaxPageCountFollowsItsStreamFromFormatLevel4) {
   const std::string insert_sql = "INSERT INTO t VALUES (zeroblob(100000))";
   TestDatabase database;

@@ -16,6 +16,11 @@ constexpr size_t kReadsPerRangeUpdate = 16;
 // The lowest three levels of an index and of its table.
 constexpr size_t kMaxLookupMissCount = 6;
 
+// See journal/instance-reuse.md.
+bool MayEnterPool(const Connection& connection) {
+  return connection.IsReusable() && !connection.HasUsedIndexExtension();
+}
+
 }  // namespace
 
 SqlConnectionPool& SqlConnectionPool::SelectPool(bool is_read_only) {
@@ -106,7 +111,7 @@ std::optional<std::unique_ptr<Connection>> SqlConnectionPool::TakeWarmConnection
 }
 
 void SqlConnectionPool::ReleaseWarmConnection(std::unique_ptr<Connection> connection) {
-  if (connection->IsBoundToSession() || !connection->IsReusable()) return;
+  if (connection->IsBoundToSession() || !MayEnterPool(*connection)) return;
   if (uses_slots_) {
     WorkerSlot& slot = slots_[GetRuntime().GetWorkerIndex()];
     const std::lock_guard lock(slot.mutex);
@@ -140,7 +145,7 @@ Result<std::unique_ptr<Connection>> SqlConnectionPool::AcquireSpareConnection() 
 
 void SqlConnectionPool::ReleaseConnection(std::unique_ptr<Connection> connection,
                                           bool has_committed) {
-  if (!connection->IsReusable()) return;
+  if (!MayEnterPool(*connection)) return;
   const std::lock_guard lock(mutex_);
   if (has_committed) {
     has_committed_since_trim_ = true;

@@ -60,6 +60,7 @@ static void OpenDatabase(void) {
     DefineFunction("fts3_tokenizer", argument_count, RejectCall);
   }
   DefineExtensions();
+  ObserveModules();
   sqlite3_limit(database, SQLITE_LIMIT_EXPR_DEPTH, 1000);
   sqlite3_limit(database, SQLITE_LIMIT_LIKE_PATTERN_LENGTH, 4096);
   sqlite3_limit(database, SQLITE_LIMIT_VARIABLE_NUMBER, 32766);

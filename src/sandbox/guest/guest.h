@@ -47,6 +47,8 @@ void DefineRegexpFunctions(void);
 int DefineSeries(void);
 void DefineVectorFunctions(void);
 int DefineVectorSearch(void);
+// Makes the full-text and R*Tree modules report their first use as that of a function.
+void ObserveModules(void);
 // Whether DefineExtensions() defines the function `name`, if any function has that name.
 bool IsExtensionFunction(const char* name);
 // Returns the name of a vector index that has libSQL's shadow table, or null.

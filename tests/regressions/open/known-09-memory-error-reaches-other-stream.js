@@ -1,4 +1,4 @@
-// A memory error that does not trap changes a cached page of a pooled connection, and another
+// A memory error outside FTS and R*Tree that does not trap changes a cached page of a pooled connection, and another
 // stream reads it. The setting fault_functions provides the error. CONTROL=1 only reads the memory.
 import { IS_CONTROL, reportVerdict, startCluster } from "../support/harness.js";
 import { createDatabase, runWithoutErrors } from "../support/sql_requests.js";
