@@ -4,7 +4,8 @@ Each was examined again for 0.5.0.
 
 ## A newer SQLite (R4)
 
-On 2027-01-10, the source indexes of Debian sid, forky and trixie offered 3.53.4-2 and 3.46.1. The build already has 3.53.4, so there is nothing to upgrade to.
+On 2027-01-10, the source indexes of Debian sid, forky and trixie offered 3.53.4-2 and 3.46.1. The build already has 3.53.4, and so does conda-forge.
+SQLite itself has [later releases](bugs/R4-faults-of-sqlite.md).
 
 ## A JSON value in a subquery or window (sql-95)
 
@@ -44,3 +45,4 @@ It was not kept. Every request of every database would cost 2 to 4.5 times as mu
 
 The two full-text queries that once trapped were not recorded. A generator ran 268,200 queries on nine FTS3, FTS4 and FTS5 tables, with nested operators, `NEAR`, prefixes, both orders,
 and extreme arguments of the auxiliary functions. 86,546 got an ordinary error and none trapped, so there was no fault to correct. It did not cover damaged full-text indexes.
+That conclusion was wrong, because most such errors do not trap. [The second attempt](instance-reuse.md) was kept.

@@ -1,0 +1,25 @@
+# Faults of SQLite 3.53.4 that its later versions correct (R4, open)
+
+- **Found by:** an independent check (a model), which compared wakedb with SQLite's development version.
+- **Symptom:** Wrong rows for unusual but valid SQL, a table out of rowid order after an upsert, and 500 for two kinds of query.
+- **Cause:** Each patch states its own.
+- **Fix:** The patches from `row-value-in-subquery` on in `src/sandbox/guest/patches/series`. SQLite's commit messages named the faults.
+- **Cost:** These no longer use an index: a row value `IN` a subquery with `EXCEPT`, with `DISTINCT` and `LIMIT`, or with `min()` or `max()` beside a column that is not grouped; and an `OR` on a table to the left of a `RIGHT JOIN`.
+- **Tests:** `tests/regressions/sql/cases/later-releases.js`. All its cases fail without the patches, except the last three. Those are for memory errors that changed no result here.
+
+## An upgrade
+
+On 2027-01-10, Debian and conda-forge had nothing newer than 3.53.4, and sqlite.org was not reachable. SQLite has since released 3.53.7, 3.54.1 and 3.55.0, so the earlier conclusion that there is nothing to upgrade to held only for those sources.
+
+## What remains
+
+The tests that SQLite has added since 3.53.4 were replayed, without those that need a damaged file, a setting of its shell or another encoding.
+
+| Tests | Differences |
+|---|---|
+| Its SQL scripts: about 800 checks | 205 before the first 14 patches, and 180 after them |
+| Its Tcl files: 371 scripts | In 73 commits after those patches |
+
+Some differences are new features or formatting. Many are faults, most often in collations and affinities across subqueries and outer joins, JSON subtypes, `RANGE` frames with fractions, and the vocabulary tables of FTS.
+Two can damage an index: FTS5's `secure-delete` of a very frequent term, and an index on the JSONB of an edited value. `open/R4` shows one wrong answer.
+Each can be patched in the same way, but only an upgrade ends the search.

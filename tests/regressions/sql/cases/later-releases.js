@@ -1,0 +1,268 @@
+// R4 and known-09: faults of SQLite 3.53.4 that its later versions describe.
+
+const MANY_EXPRESSIONS = Array.from({ length: 130 }, (_, index) => `level + ${index + 1}`).join();
+
+export default [
+  {
+    name: "a row value matches an IN subquery whose columns an index reorders",
+    steps: [
+      "CREATE TABLE shelf(code)",
+      "CREATE TABLE part(size INT, kind TEXT)",
+      "CREATE INDEX part_size ON part(size)",
+      "INSERT INTO part VALUES (4, 'bolt'), (5, 'nut')",
+      {
+        sql: "SELECT kind FROM shelf RIGHT JOIN part ON true WHERE (kind, size) IN (('nut', 5))",
+        rows: [["nut"]],
+      },
+      {
+        sql: "SELECT kind FROM shelf RIGHT JOIN part ON true WHERE (size, kind) IN ((5, 'nut'))",
+        rows: [["nut"]],
+      },
+    ],
+  },
+  {
+    name: "a row value matches an IN subquery with DISTINCT",
+    steps: [
+      "CREATE TABLE sale(sku TEXT COLLATE NOCASE, store)",
+      "CREATE TABLE stock(sku TEXT, store)",
+      "CREATE INDEX stock_sku ON stock(sku)",
+      "INSERT INTO sale VALUES ('ab', 1), ('AB', 2)",
+      "INSERT INTO stock SELECT * FROM sale",
+      {
+        sql: "SELECT count(*) FROM stock WHERE (sku, store) IN (SELECT DISTINCT sku, store FROM sale)",
+        rows: [[2]],
+      },
+    ],
+  },
+  {
+    name: "a row value matches an IN subquery that ends with EXCEPT VALUES",
+    steps: [
+      "CREATE TABLE member(id INTEGER PRIMARY KEY, team)",
+      "INSERT INTO member VALUES (1, 'red'), (2, 'blue')",
+      "DELETE FROM member WHERE (id, team) IN (SELECT * FROM member EXCEPT VALUES (2, 'red'))",
+      { sql: "SELECT count(*) FROM member", rows: [[0]] },
+    ],
+  },
+  {
+    name: "a row value matches an IN subquery with DISTINCT and LIMIT",
+    steps: [
+      "CREATE TABLE visit(page, day)",
+      "CREATE INDEX visit_page ON visit(page)",
+      "INSERT INTO visit VALUES (1, 1), (1, 2), (2, 1), (3, 1)",
+      {
+        sql: `SELECT page, day FROM visit WHERE (page, day) IN
+          (SELECT DISTINCT page, day FROM visit ORDER BY page, day LIMIT 1 OFFSET 1)`,
+        rows: [[1, 2]],
+      },
+    ],
+  },
+  {
+    name: "a row value matches an IN subquery with max() and a bare column",
+    steps: [
+      "CREATE TABLE score(id INTEGER PRIMARY KEY, player, points)",
+      "CREATE INDEX score_player ON score(player)",
+      "INSERT INTO score VALUES (1, 'a', 3), (2, 'a', 9), (3, 'a', 5)",
+      {
+        sql: "SELECT id FROM score WHERE (id, points) IN (SELECT id, max(points) FROM score GROUP BY player)",
+        rows: [[2]],
+      },
+      {
+        sql: `EXPLAIN QUERY PLAN SELECT id FROM score
+          WHERE (player, points) IN (SELECT player, max(points) FROM score GROUP BY player)`,
+        pattern: /SEARCH score USING INDEX score_player/,
+      },
+    ],
+  },
+  {
+    name: "UPDATE through a partial index reads what its triggers have written",
+    steps: [
+      "CREATE TABLE task(state INT, owner INT, note)",
+      "CREATE INDEX open_task ON task(owner) WHERE state = 1",
+      "INSERT INTO task VALUES (1, 1, NULL), (1, 1, NULL)",
+      "CREATE TRIGGER close_all AFTER UPDATE OF note ON task BEGIN UPDATE task SET state = 7, owner = 7; END",
+      "UPDATE task SET note = state = owner WHERE state = 1",
+      { sql: "SELECT note FROM task", rows: [[1], [1]] },
+    ],
+  },
+  {
+    name: "an OR term of WHERE does not restrict a table to the left of RIGHT JOIN",
+    steps: [
+      "CREATE TABLE unit(id INTEGER PRIMARY KEY, rank)",
+      "INSERT INTO unit VALUES (1, 8)",
+      {
+        sql: `SELECT second.rank FROM unit first JOIN unit second ON second.id = first.id RIGHT JOIN unit third
+          WHERE unlikely(second.rank = 3) OR unlikely(second.rank IS NULL) ORDER BY second.rank`,
+        rows: [],
+      },
+    ],
+  },
+  {
+    name: "IN does not make a column constant for another collation",
+    steps: [
+      "CREATE TABLE tag(name TEXT COLLATE NOCASE)",
+      "CREATE INDEX tag_name ON tag(name)",
+      "INSERT INTO tag VALUES ('Go'), ('go'), ('GO')",
+      { sql: "SELECT min(name COLLATE BINARY) FROM tag WHERE name IN ('go', 'c')", rows: [["GO"]] },
+      {
+        sql: "SELECT name FROM tag WHERE name IN ('go', 'c') ORDER BY name COLLATE BINARY LIMIT 1",
+        rows: [["GO"]],
+      },
+    ],
+  },
+  {
+    name: "a compound scalar subquery is NULL if OFFSET skips all its rows",
+    steps: [
+      "CREATE TABLE city(name)",
+      "INSERT INTO city VALUES ('Oslo'), ('Oslo'), ('Rome')",
+      {
+        sql: "SELECT (SELECT DISTINCT name FROM city UNION ALL SELECT 1 WHERE 0 LIMIT 1 OFFSET 2)",
+        rows: [[null]],
+      },
+    ],
+  },
+  {
+    name: "the sorter compares records with long headers",
+    steps: [
+      "CREATE TABLE reading(level, site)",
+      `CREATE INDEX reading_levels ON reading(${MANY_EXPRESSIONS}, site)`,
+      "INSERT INTO reading SELECT NULL, value % 2 FROM generate_series(1, 8)",
+      {
+        sql: `SELECT site, count(coalesce(${MANY_EXPRESSIONS})), count(*) FROM reading
+          INDEXED BY reading_levels WHERE level + 1 IS NULL GROUP BY site`,
+        rows: [
+          [0, 0, 4],
+          [1, 0, 4],
+        ],
+      },
+    ],
+  },
+  {
+    name: "the root of json_each outlives its cursor's position",
+    steps: [
+      {
+        sql: `SELECT min(root) FROM (SELECT '$.a' AS path UNION ALL SELECT '$.b') paths,
+          json_each('{"a":[1],"b":[2]}', paths.path)`,
+        rows: [["$.a"]],
+      },
+    ],
+  },
+  {
+    name: "an upsert whose trigger deletes a row keeps the table in order",
+    steps: [
+      "CREATE TABLE seat(guest, number UNIQUE)",
+      "CREATE TRIGGER vacate BEFORE UPDATE ON seat BEGIN DELETE FROM seat WHERE rowid = old.rowid; END",
+      "INSERT INTO seat VALUES ('a', 1), ('b', 2), ('c', 3)",
+      "INSERT INTO seat VALUES ('d', 2), ('e', 4) ON CONFLICT DO UPDATE SET guest = 'f'",
+      { sql: "PRAGMA integrity_check", rows: [["ok"]] },
+    ],
+  },
+  {
+    name: "a window function sees one group for a constant",
+    steps: [
+      "CREATE TABLE sale(amount)",
+      "INSERT INTO sale VALUES (3), (4)",
+      { sql: "SELECT 1 AS era, count(amount) OVER () FROM sale GROUP BY era", rows: [[1, 1]] },
+      {
+        sql: "SELECT 2026 AS era, sum(sum(amount)) OVER () FROM sale GROUP BY 1",
+        rows: [[2026, 7]],
+      },
+    ],
+  },
+  {
+    name: "count(*) of a compound with a window function",
+    steps: [
+      "CREATE TABLE line(a, b)",
+      "INSERT INTO line VALUES (1, 2), (3, 4)",
+      ...[
+        "SELECT 0 UNION ALL SELECT rank() OVER () FROM line ORDER BY 1",
+        "SELECT rank() OVER () FROM line UNION ALL SELECT 0 ORDER BY 1",
+      ].map((query) => ({ sql: `SELECT count(*) FROM (${query})`, rows: [[3]] })),
+    ],
+  },
+  {
+    name: "an aggregate of an empty RIGHT JOIN computes an indexed expression",
+    steps: [
+      "CREATE TABLE account(id)",
+      "CREATE TABLE debt(amount)",
+      "CREATE INDEX debt_balance ON debt(-amount)",
+      {
+        sql: "SELECT -amount, count(*) FROM account payer, account payee RIGHT JOIN debt ON -amount = 5",
+        rows: [[null, 0]],
+      },
+    ],
+  },
+  {
+    name: "an aggregate keeps the collation and affinity of an indexed expression",
+    steps: [
+      "CREATE TABLE ticket(queue, state TEXT COLLATE NOCASE, code)",
+      "INSERT INTO ticket VALUES (1, 'new', 7), (1, 'NEW', 7)",
+      "CREATE INDEX ticket_queue ON ticket(queue, CAST(state AS TEXT), lower(code) || state, CAST(code AS TEXT))",
+      {
+        sql: `SELECT sum(CAST(state AS TEXT) = 'new'), count(DISTINCT (lower(code) || state) COLLATE NOCASE),
+          sum(CAST(code AS TEXT) = 7) FROM ticket INDEXED BY ticket_queue GROUP BY queue`,
+        rows: [[2, 1, 2]],
+      },
+    ],
+  },
+  {
+    name: "FTS4 does not match a phrase that has no more rows",
+    steps: [
+      "CREATE VIRTUAL TABLE mail USING fts4(body)",
+      "BEGIN",
+      `INSERT INTO mail(docid, body) VALUES (0, 'urgent the end'), (10, 'urgent the end'),
+        (5, 'urgent' || replace(hex(zeroblob(300)), '00', ' many') ||
+          replace(hex(zeroblob(400)), '00', ' filler') || ' the once')`,
+      "INSERT INTO mail(docid, body) SELECT value, 'the x y z' FROM generate_series(11, 20000)",
+      "COMMIT",
+      {
+        sql: "SELECT docid FROM mail WHERE mail MATCH 'once NEAR/5 the OR urgent NEAR/0 end' ORDER BY docid DESC",
+        rows: [[5]],
+      },
+      {
+        sql: "SELECT docid FROM mail WHERE mail MATCH 'many NEAR/350 the OR urgent' ORDER BY docid DESC",
+        rows: [[10], [5], [0]],
+      },
+    ],
+  },
+  {
+    name: "snippet() reads no position list that a restart has freed",
+    steps: [
+      "CREATE VIRTUAL TABLE page USING fts4(body)",
+      "INSERT INTO page VALUES ('7-red cat')",
+      {
+        sql: `SELECT snippet(page, '[', ']') FROM page WHERE page MATCH '"cat" OR "" red NEAR 7 NEAR 8'`,
+        pattern: /\[cat\]$/,
+      },
+      "CREATE VIRTUAL TABLE post USING fts4(body)",
+      "INSERT INTO post VALUES ('one z'), (printf('%.*c', 50000, 'q'))",
+      "INSERT INTO post(post) VALUES ('optimize')",
+      "INSERT INTO post VALUES ('k m n')",
+      {
+        sql: "SELECT snippet(post, '', '') FROM post WHERE post MATCH '((m NEAR zz) AND (k NEAR n)) OR n'",
+        rows: [["k m n"]],
+      },
+    ],
+  },
+  {
+    name: "matchinfo() counts no phrase after NOT",
+    steps: [
+      "CREATE VIRTUAL TABLE memo USING fts4(title, body)",
+      "INSERT INTO memo VALUES (printf('%.*c', 13332, 'q'), printf('%.*c', 40000, 'q'))",
+      "INSERT INTO memo VALUES ('re re it', 'p k one m n two z')",
+      {
+        sql: `SELECT length(matchinfo(memo, 'x')) FROM memo
+          WHERE memo MATCH '(k NOT (re NEAR/7 k)) AND ((n NEAR/30 p) AND re)'`,
+        rows: [[96]],
+      },
+    ],
+  },
+  {
+    name: "an FTS5 prefix query merges negative rowids",
+    steps: [
+      "CREATE VIRTUAL TABLE word USING fts5(text, detail = none)",
+      "INSERT INTO word(rowid, text) SELECT value, 'so' FROM generate_series(1, 55)",
+      "INSERT INTO word(rowid, text) VALUES (-9223372036854775808, 'sun')",
+      { sql: "SELECT count(*) FROM word('s*')", rows: [[56]] },
+    ],
+  },
+];
