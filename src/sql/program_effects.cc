@@ -31,6 +31,13 @@ bool AssignsAutoVacuum(Tokenizer& tokenizer) {
   return HasName(name, "AUTO_VACUUM") && !next.EndsStatement();
 }
 
+// `tokenizer` is positioned after ANALYZE, which creates the statistics tables of its schema.
+bool AnalyzesTemporarySchema(Tokenizer& tokenizer) {
+  const Token name = tokenizer.ReadToken();
+  return HasName(name, "TEMP") || HasName(name, "SQLITE_TEMP_SCHEMA") ||
+         HasName(name, "SQLITE_TEMP_MASTER");
+}
+
 void AddStatementEffects(std::string_view sql, ProgramEffects& effects) {
   using enum TransactionControl::Kind;
   Tokenizer tokenizer(sql);
@@ -42,6 +49,8 @@ void AddStatementEffects(std::string_view sql, ProgramEffects& effects) {
     effects.may_commit_or_roll_back |= control != kRelease;
   } else if (keyword == "CREATE") {
     effects.may_create_temporary_state |= CreatesTemporaryObject(tokenizer);
+  } else if (keyword == "ANALYZE") {
+    effects.may_create_temporary_state |= AnalyzesTemporarySchema(tokenizer);
   } else if (keyword == "PRAGMA") {
     effects.may_assign_pragma |= ClassifyStatement(sql) == StatementKind::kSessionPragmaAssignment;
     effects.may_create_temporary_state |= AssignsAutoVacuum(tokenizer);

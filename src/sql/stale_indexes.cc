@@ -130,7 +130,8 @@ SqlStatus CheckTemporaryIndexes(SqlConnectionState& connection,
   return {};
 }
 
-SqlStatus RebuildStaleIndexes(SqlConnectionState& connection, TransactionHost& host) {
+SqlStatus RebuildStaleIndexes(SqlConnectionState& connection, TransactionHost& host,
+                              bool drops_vector_graphs) {
   Instance& instance = connection.host.GetInstance();
   ASSIGN_OR_RETURN(const auto query_only, QueryText(instance, "PRAGMA query_only"));
   if (query_only == "1") return {};
@@ -144,7 +145,10 @@ SqlStatus RebuildStaleIndexes(SqlConnectionState& connection, TransactionHost& h
   };
   RETURN_IF_ERROR(RunInSavepoint(connection, [&]() -> SqlStatus {
     RETURN_IF_ERROR(OpenWriteTransaction(connection));
-    RETURN_IF_ERROR(connection.authorizer.RunTrusted([&] { return DropVectorGraphs(connection); }));
+    if (drops_vector_graphs) {
+      RETURN_IF_ERROR(
+          connection.authorizer.RunTrusted([&] { return DropVectorGraphs(connection); }));
+    }
     uint32_t failures = 0;
     uint32_t table_mask = 0;
     for (const StaleIndex& index : indexes) {

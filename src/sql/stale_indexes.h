@@ -17,8 +17,9 @@ SqlStatus CheckTemporaryIndexes(SqlConnectionState& connection,
 
 // Atomically rebuilds those that differ from their tables, and records that in the file header,
 // with the kinds of failure that the rows have caused. After such a failure, it checks every
-// computed index. It also calls DropVectorGraphs(). The file must be pinned and writable. The
+// computed index. The file must be pinned and writable. The
 // caller must start the statement's timeout again.
-SqlStatus RebuildStaleIndexes(SqlConnectionState& connection, TransactionHost& host);
+SqlStatus RebuildStaleIndexes(SqlConnectionState& connection, TransactionHost& host,
+                              bool drops_vector_graphs);
 
 }  // namespace wakedb

@@ -302,7 +302,8 @@ SqlStatus StatementRunner::EnterStatement(StatementKind kind) {
 
 SqlStatus StatementRunner::RebuildIndexesForWrite(StatementKind kind, std::string_view sql) {
   SharedState& guest = connection_.guest;
-  const bool has_graph = HasVectorGraph(connection_);
+  // The background rebuild runs only this statement, and changes no row.
+  const bool has_graph = kind != StatementKind::kBeginWrite && HasVectorGraph(connection_);
   const bool has_work = has_graph || guest.has_stale_indexes != 0;
   if (!has_work && guest.rebuild_failures == 0) return {};
   // DROP INDEX changes no row, and REINDEX repeats a rebuild that has failed.
@@ -312,7 +313,7 @@ SqlStatus StatementRunner::RebuildIndexesForWrite(StatementKind kind, std::strin
   if (!has_work && keyword != "REINDEX") return {};
   if (has_work)
     RETURN_IF_ERROR(CheckFatalError(context_.host.HandleStaleIndex(StaleIndexUse::kUnstoppable)));
-  const SqlStatus status = RebuildStaleIndexes(connection_, context_.host);
+  const SqlStatus status = RebuildStaleIndexes(connection_, context_.host, has_graph);
   // For RunWithUpgrade(), a conflict of the rebuild is one of this write.
   guest.is_read_only = false;
   RETURN_IF_ERROR(status);

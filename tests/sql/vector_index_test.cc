@@ -199,7 +199,8 @@ SQL_TEST(VectorIndexTest, NeedsFormatLevel4) {
 }
 
 SQL_TEST(VectorIndexTest, TheNextWriteDropsTheGraphOfAnIndex) {
-  for (const char* write : {"DELETE FROM item", "DROP INDEX second", "BEGIN IMMEDIATE; COMMIT"}) {
+  for (const char* write :
+       {"DELETE FROM item", "DROP INDEX second", "BEGIN IMMEDIATE; DELETE FROM item; COMMIT"}) {
     SCOPED_TRACE(write);
     TestDatabase database;
     TestSession session(database);
@@ -212,6 +213,8 @@ SQL_TEST(VectorIndexTest, TheNextWriteDropsTheGraphOfAnIndex) {
                                   fmt::format(kGraphSql, "second")));
     const std::string list_tables =
         "SELECT group_concat(name) FROM sqlite_schema WHERE type = 'table'";
+    // The statements of a background rebuild of stale indexes.
+    session.RunScript("BEGIN IMMEDIATE; COMMIT");
     EXPECT_EQ(session.QueryValue(list_tables),
               Value("item,first_other_shadow,libsql_vector_meta_shadow,second_shadow"));
     const Value change_count = session.QueryValue("SELECT total_changes()");

@@ -1,5 +1,6 @@
 // At format level 4, a stream's node does not learn of the temporary tables of ANALYZE temp on another node. After that primary's
-// loss, the stream silently continues without them. CONTROL=1 uses format level 5.
+// loss, the stream must not silently continue without them. CONTROL=1 uses format level 5.
+// Bug id: record-604.
 import { IS_CONTROL, reportVerdict, sleep, startCluster } from "../support/harness.js";
 import { createDatabase, Stream } from "../support/txn_streams.js";
 

@@ -1,5 +1,6 @@
 // A libSQL file with a vector index and a stale index is imported with read_only, queried and exported. libSQL then searches
 // the export. CONTROL=1 omits the stale index.
+// Bug id: last-605.
 import fs from "node:fs";
 import path from "node:path";
 import {
