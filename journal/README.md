@@ -112,6 +112,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Correcting an added function without invalidating its indexes](extension-revision.md)
 - [Behaviours of SQLite that remain](remaining-sqlite-behaviours.md)
 - [Exact vector search, and libSQL's other functions](vector-search.md)
+- [Which instances of SQLite are reused](instance-reuse.md)
 - [Review of the sandbox boundary](sandbox-review.md)
 - [Correcting SQLite's writes without causing the next bug](sql-corrections.md)
 - [SQLite's page cache](sqlite-page-cache.md)
@@ -132,6 +133,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Resuming HTTP streams](stream-resumption.md)
 - [One state machine for a stream](stream-state.md)
 - [A stream's state in its URL](stream-urls.md)
+- [Running a repeated request once](repeated-requests.md)
 - [Faults of drivers: what a node corrects, and what needs a wrapper](driver-wrappers.md)
 - [Options in the base URL](base-url-options.md)
 - [Requests of over 300 s](long-requests.md)

@@ -7,3 +7,4 @@
 - **Rejected:** A check before each takeover, when fencing matters most. Every surviving node would send those requests at the moment of a failure, and it would still test other keys at another time than the seal.
 - **Still open:** A defect that starts and ends between two checks, such as a short loss of the read quorum, and a takeover before the first check after a change. The store then answers both writers with 200, and each reads its own bytes until the other's arrive, so no client can exclude it.
 - **Test:** `tests/regressions/store/node-exits-if-store-stops-fencing.js`.
+- **Script of the remainder:** `open/R2`.

@@ -15,3 +15,5 @@ An automatic repair needs the right content to follow from the file.
 
 The last was measured but not built. No byte of the file shows whether the faulty release wrote the index, so the first write or search of every database with `secure-delete` would wait for a rebuild, and one above `write_statement_timeout` would never finish.
 A migrate job with `INSERT INTO t(t) VALUES ('rebuild')` repairs a fleet at a time that the operator chooses. The changelog has the check for each kind.
+
+`open/R57` shows that case. The automatic rebuild is the only repair left to build.

@@ -6,3 +6,4 @@
 - **Fix:** [A majority of the nodes' clocks](../clocks.md#a-majority-dates-commits) raises the time, to within a round trip.
 - **Cost and limits:** Three atomic loads per commit. With fewer than three nodes the error remains: a peer that is later, but within the store's interval, may be the wrong one, and following it would drop acknowledged writes from a fork.
 - **Test:** `ClockTest.MajorityOfNodesDatesTheCommitsOfAWrongClock`.
+- **Script of the remainder:** `open/R9`.

@@ -22,3 +22,4 @@ more than 30 s in the future, which missed a smaller lead and every request afte
 
 **Limits.** With one or two nodes, a lead within the store's rounding cannot be told from a right clock, or from a slow peer. A fast majority looks like a slow minority.
 A fast store could be outvoted, but retention ends by the earlier of the store's and a node's clock, so commits must not be dated before the store's time while all nodes may be slow. Those two runs look the same to every node.
+`open/core-16` shows the first case.

@@ -17,4 +17,4 @@ If the heartbeat cannot be read within 750 ms, the peer is accepted, so that an 
 Accepting the peer without adding it to the view was rejected, because its forwarded writes and deletions would still run on the original.
 
 `store/node-of-copied-bucket-cannot-join-during-outage.slow.js` shows the fix, and `open/ops-02-node-of-copied-remote-bucket-joins.js` the rest.
-A start on a copy while the original is down cannot be refused: it has the same objects and settings as a start after a deliberate move of the bucket, or on a restored one.
+A start on a copy while the original is down cannot be refused: it has the same objects and settings as a start after a deliberate move of the bucket, or on a restored one (`open/ops-02-node-starts-on-copy-of-stopped-cluster.js`).

@@ -21,3 +21,4 @@ from that entry's base, which has its own links. It needs no listing, so it meet
 
 **Open.** That entry's own commits stay hidden, because only its link names its parts and its end. So do all earlier ones if a compaction has replaced every earlier layer. Both end one retention period after the upgrade from 0.2.0.
 The list of a bulk commit's layers is stored once, in the next entry, like any commit's record. A second copy would be needed for every entry, and `backup_store` is that copy.
+`open/ops-03` shows the first case.

@@ -7,3 +7,4 @@
 - **Why it was undone:** It caused [sql-100](sql-100-export-with-math-index-is-corrupt.md) and [sql-101](sql-101-acosh-of-negative-number.md), and an imported `CHECK (b = cos(a))` failed. These needed no second kind of CPU.
 - **Fix:** The file header has a fingerprint of the library, and such an index is stale where that differs ([math-functions.md](../math-functions.md)).
 - **Tests:** `indexes/math-index-survives-other-cpu.js`, `tests/sql/math_fingerprint_test.cc`.
+- **Open:** A `STORED` value can differ from its expression on another CPU (`open/ops-49`). [No result suits every host](../remaining-sqlite-behaviours.md#the-last-bit-of-a-math-function-ops-49).

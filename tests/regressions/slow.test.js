@@ -3,9 +3,11 @@ import { registerScripts } from "./support/runner.js";
 // Whether these open bugs show depends on timing or on the machine.
 const intermittentBugIds = [
   "R5",
+  "R9",
   "cache-505",
   "cache-506",
   "cache-507",
+  "core-16",
   "core-502",
   "core-503",
   "core-504",
@@ -21,6 +23,7 @@ const intermittentBugIds = [
   "fleet-518",
   "lead-510",
   "ops-112",
+  "ops-49",
   "ops-70",
   "sql-122",
   "stress-22",
