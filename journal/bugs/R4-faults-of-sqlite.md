@@ -6,6 +6,7 @@
 - **Fix:** The patches from `row-value-in-subquery` on in `src/sandbox/guest/patches/series`. SQLite's commit messages named the faults.
 - **Cost:** These no longer use an index: a row value `IN` a subquery with `EXCEPT`, with `DISTINCT` and `LIMIT`, or with `min()` or `max()` beside a column that is not grouped; and an `OR` on a table to the left of a `RIGHT JOIN`.
 - **Tests:** `tests/regressions/sql/cases/later-releases.js`. All its cases fail without the patches, except the last three. Those are for memory errors that changed no result here.
+  18,203 statements from 206 of SQLite 3.53.4's own test files gave the same results with and without the patches.
 
 ## An upgrade
 
@@ -17,8 +18,8 @@ The tests that SQLite has added since 3.53.4 were replayed, without those that n
 
 | Tests | Differences |
 |---|---|
-| Its SQL scripts: about 800 checks | 205 before the first 14 patches, and 180 after them |
-| Its Tcl files: 371 scripts | In 73 commits after those patches |
+| Its SQL scripts: about 800 checks | 205 before these 22 patches, and 179 after them |
+| Its Tcl files: 371 scripts | In 63 commits after them |
 
 Some differences are new features or formatting. Many are faults, most often in collations and affinities across subqueries and outer joins, JSON subtypes, `RANGE` frames with fractions, and the vocabulary tables of FTS.
 Two can damage an index: FTS5's `secure-delete` of a very frequent term, and an index on the JSONB of an edited value. `open/R4` shows one wrong answer.

@@ -205,6 +205,112 @@ export default [
     ],
   },
   {
+    name: "DISTINCT with NULLS FIRST or LAST returns both kinds of value",
+    steps: [
+      "CREATE TABLE lead(source TEXT)",
+      "CREATE INDEX lead_source ON lead(source)",
+      "INSERT INTO lead SELECT iif(value % 2, 'ad', NULL) FROM generate_series(1, 100)",
+      "ANALYZE",
+      {
+        sql: "SELECT DISTINCT source FROM lead ORDER BY source NULLS LAST",
+        rows: [["ad"], [null]],
+      },
+      {
+        sql: "SELECT DISTINCT source FROM lead ORDER BY source DESC NULLS FIRST",
+        rows: [[null], ["ad"]],
+      },
+    ],
+  },
+  {
+    name: "an outer join keeps the constant of a partial index",
+    steps: [
+      "CREATE TABLE booking(status INT, room)",
+      "CREATE INDEX active_booking ON booking(room) WHERE status = abs(4)",
+      "INSERT INTO booking VALUES (4, 1), (4, 3)",
+      {
+        sql: "SELECT status FROM generate_series(1, 3) LEFT JOIN booking ON status = abs(4) AND room = value",
+        rows: [[4], [null], [4]],
+      },
+    ],
+  },
+  {
+    name: "a LEFT JOIN to VALUES matches after an unmatched row",
+    steps: [
+      "CREATE TABLE cart(total)",
+      "INSERT INTO cart VALUES (0), (9)",
+      {
+        sql: "SELECT bonus FROM cart LEFT JOIN (SELECT 5 AS bonus FROM (VALUES (1), (2))) ON total > 0",
+        rows: [[null], [5], [5]],
+      },
+    ],
+  },
+  {
+    name: "IN does not convert a grouped column",
+    steps: [
+      "CREATE TABLE address(zip TEXT, zone INT)",
+      "INSERT INTO address VALUES ('01234', 7)",
+      {
+        sql: "SELECT zip FROM address GROUP BY zip HAVING zip NOT IN (SELECT zone FROM address)",
+        rows: [["01234"]],
+      },
+    ],
+  },
+  {
+    name: "an indexed expression of a known column is computed",
+    steps: [
+      "CREATE TABLE day(id INTEGER PRIMARY KEY)",
+      "CREATE TABLE change(delta INT)",
+      "CREATE INDEX change_size ON change(abs(delta), delta)",
+      "INSERT INTO day VALUES (1), (2)",
+      "INSERT INTO change VALUES (3), (3), (8)",
+      {
+        sql: "SELECT count(*) FROM day CROSS JOIN change WHERE abs(delta) = (SELECT 3) AND delta = 3",
+        rows: [[4]],
+      },
+    ],
+  },
+  {
+    name: "a RIGHT JOIN in UNION ALL does not affect its other parts",
+    steps: [
+      "CREATE TABLE draft(id)",
+      "CREATE TABLE issue(id)",
+      "INSERT INTO issue VALUES (1)",
+      {
+        sql: `SELECT * FROM (SELECT 'hidden' FROM issue WHERE (SELECT false)
+          UNION ALL SELECT 'shown' FROM draft RIGHT JOIN issue ON false)`,
+        rows: [["shown"]],
+      },
+    ],
+  },
+  {
+    name: "an automatic index keeps rows that differ only in case",
+    steps: [
+      "CREATE TABLE label(team, name TEXT, PRIMARY KEY (team, name)) WITHOUT ROWID",
+      "CREATE TABLE filter(name TEXT COLLATE NOCASE)",
+      "INSERT INTO label VALUES (1, 'bug'), (1, 'BUG')",
+      "INSERT INTO filter VALUES ('Bug')",
+      {
+        sql: "SELECT count(team) FROM filter CROSS JOIN label ON filter.name = label.name",
+        rows: [[2]],
+      },
+    ],
+  },
+  {
+    name: "a RIGHT JOIN finds all unmatched rows with a subquery's value",
+    steps: [
+      "CREATE TABLE plan(seats TEXT, name TEXT)",
+      "CREATE UNIQUE INDEX plan_seats ON plan(seats, name)",
+      "CREATE TABLE team(id)",
+      "CREATE TABLE person(id)",
+      "INSERT INTO plan(seats) VALUES (0), (-5), (0)",
+      {
+        sql: `SELECT seats FROM team RIGHT JOIN plan ON false
+          WHERE seats IS (SELECT count(*) FROM person WHERE team.id = 1)`,
+        rows: [["0"], ["0"]],
+      },
+    ],
+  },
+  {
     name: "FTS4 does not match a phrase that has no more rows",
     steps: [
       "CREATE VIRTUAL TABLE mail USING fts4(body)",
