@@ -7,6 +7,8 @@ One machine of 32 cores carries one region, and its one virtual disk makes about
 1. Does the whole peak (X3) hold for 10 minutes with a lost disk, a pause and a failed store path, when 12 regions replicate to each other?
 2. Where does the time of a typical wake and of the slowest 1% go at that size, and what do the machines do meanwhile?
 3. After the first run: do fewer handshakes, fewer GETs by replicas and bounded extra work on a slow store end its collapse? Two regions did not show it, since it needs the connections of 12 regions' nodes on each store at the full rates. So this needs the same rig, once.
+4. After the second run: do the fixes of 0.5.0 remove its tail, which came from single busy nodes, an empty disk and resignations without a fault? These need many unequal machines at the full rates.
+   Twelve regions are first run at a twentieth of the load on 122 cores, because one machine that runs all 49 processes is itself the limit.
 
 A VM's network carries about 30,000 requests/s, so 1.5 million reads/s need about 96 nodes and as many generators. The rig is first tried with two regions, the fewest that have remote reads.
 
