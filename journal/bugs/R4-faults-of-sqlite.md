@@ -1,7 +1,7 @@
 # Faults of SQLite 3.53.4 that its later versions correct (R4, open)
 
 - **Found by:** an independent check (a model), which compared wakedb with SQLite's development version.
-- **Symptom:** Wrong rows for unusual but valid SQL, a table out of rowid order after an upsert, and 500 for two kinds of query.
+- **Symptom:** Wrong rows for unusual but valid SQL, a table out of rowid order after an upsert, an FTS5 index that missed rows after `secure-delete`, and 500 for two kinds of query.
 - **Cause:** Each patch states its own.
 - **Fix:** The patches from `row-value-in-subquery` on in `src/sandbox/guest/patches/series`. SQLite's commit messages named the faults.
 - **Cost:** These no longer use an index: a row value `IN` a subquery with `EXCEPT`, with `DISTINCT` and `LIMIT`, or with `min()` or `max()` beside a column that is not grouped; and an `OR` on a table to the left of a `RIGHT JOIN`.
@@ -18,9 +18,10 @@ The tests that SQLite has added since 3.53.4 were replayed, without those that n
 
 | Tests | Differences |
 |---|---|
-| Its SQL scripts: about 800 checks | 205 before these 22 patches, and 179 after them |
+| Its SQL scripts: about 800 checks | 205 before the first 22 patches, and 179 after them |
 | Its Tcl files: 371 scripts | In 63 commits after them |
 
 Some differences are new features or formatting. Many are faults, most often in collations and affinities across subqueries and outer joins, JSON subtypes, `RANGE` frames with fractions, and the vocabulary tables of FTS.
-Two can damage an index: FTS5's `secure-delete` of a very frequent term, and an index on the JSONB of an edited value. `open/R4` shows one wrong answer.
-Each can be patched in the same way, but only an upgrade ends the search.
+`open/R4` shows one wrong answer.
+One fault can damage an index on `jsonb()` of a value that the same statement has edited. Its correction changes that function's bytes, so it needs a new function revision.
+The others can be patched in the same way, but only an upgrade ends the search.
