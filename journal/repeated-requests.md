@@ -30,6 +30,10 @@ That case still runs twice if over 512 orphaned writes and 1,024 in total commit
 
 The record in a peer's memory stays, because it also works below format level 5.
 
+## Result
+
+Forty clients sent each write twice, to random nodes and up to 3 s apart, while three nodes were killed five times and paused once. Before, 50 of 1,523 writes ran twice. After, none of 1,536 did. Neither run lost one.
+
 ## Cost
 
 | Where | Cost |
