@@ -1,3 +1,5 @@
+#include <set>
+
 #include "tests/database/cache_test_support.h"
 
 namespace wakedb {
@@ -228,6 +230,70 @@ TEST(Replica, FetchesAPageOfASmallDatabaseAtItsFirstMiss) { ExpectForwardsPerCol
 
 TEST(Replica, FetchesAPageOfALargeDistantDatabaseAtItsSecondMiss) {
   ExpectForwardsPerColdRow(128, 2);
+}
+
+// The tree pack has only outlines of the lowest interior pages, so they are the first misses.
+TEST(Replica, FetchesNoLeafOfALargeDistantDatabaseForReadsThatDoNotRepeat) {
+  TestClusterOptions options = kTwoRegions;
+  options.database.storage.working_set_pack_bytes = 0;
+  options.database.storage.tree_pack_bytes = 64 * kKiB;
+  RunWithCluster(options, [&](TestCluster& cluster) {
+    ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+    ASSERT_OK(cluster.ExecuteSql(
+        "us-0", {"CREATE TABLE tasks(id TEXT PRIMARY KEY, body) WITHOUT ROWID",
+                 "INSERT INTO tasks SELECT printf('%08d', value), randomblob(400) FROM "
+                 "generate_series(1, 100000)",
+                 "CREATE TABLE padding(value)",
+                 "INSERT INTO padding SELECT zeroblob(1 << 20) FROM generate_series(1, 100)"}));
+    ASSERT_OK(
+        cluster.CallAdministration("us-0", &Administration::SleepDatabase, "db", CacheDrop::kNone));
+    const auto is_served = [&](int id) {
+      const std::string sql = fmt::format("SELECT length(body) FROM tasks WHERE id = '{:08}'", id);
+      const QueryResult read = cluster.ExecuteSql("eu-0", {sql}, {10s}).value();
+      EXPECT_EQ(read.GetInteger(), 400);
+      SleepFor(1s);
+      return read.response.is_replica;
+    };
+    for (int count = 0; !is_served(1); ++count) ASSERT_LT(count, 10);
+    int get_count = 0;
+    cluster.GetBucket("us").SetInterceptor([&](const InterceptedRequest& request, auto&) {
+      get_count += request.key.contains("layers/") && request.priority == StorePriority::kPrefetch;
+    });
+    for (int id = 20000; id < 30000; id += 37) is_served(id);
+    EXPECT_LT(get_count, 50);
+    cluster.GetBucket("us").SetInterceptor(nullptr);
+    for (int id = 50000; id < 100000; id += 2500) {
+      is_served(id);
+      is_served(id);
+      EXPECT_TRUE(is_served(id)) << id;
+    }
+  });
+}
+
+TEST(Replica, HedgesOnlyTheSlowestGetsThatWarmIt) {
+  RunWithCluster(kTwoRegions, [&](TestCluster& cluster) {
+    CachedItems items(cluster);
+    std::set<std::pair<std::string, uint64_t>> blocks;
+    size_t get_count = 0;
+    cluster.GetBucket("us").SetInterceptor([&](const InterceptedRequest& request, auto&) {
+      if (request.range && request.priority == StorePriority::kPrefetch &&
+          request.key.contains("layers/")) {
+        blocks.emplace(request.key, request.range->offset);
+        ++get_count;
+      }
+    });
+    TaskGroup reads;
+    for (int id = 1000; id < 3000; id += 20, SleepFor(20ms)) {
+      reads.SpawnTask([&, id] {
+        const std::string sql = fmt::format("SELECT id, value FROM items WHERE id = {}", id);
+        EXPECT_OK(cluster.ExecuteSql("eu-0", {sql}, {10s}));
+      });
+    }
+    reads.JoinAll();
+    EXPECT_GT(blocks.size(), 50);
+    EXPECT_LT(get_count, blocks.size() * 3 / 2);
+    cluster.GetBucket("us").SetInterceptor(nullptr);
+  });
 }
 
 TEST(Regions, TransactionThatReadsFirstReachesThePrimary) {

@@ -32,6 +32,9 @@ class CachedSnapshot final : public Snapshot {
         is_local_only_(!WarmsAtFirstMiss(replica, *snapshot_)) {}
 
   void AllowFetching() { may_fetch_ = true; }
+  // An outline saves a round by guessing several pages, which is not worth their GETs if no client
+  // waits.
+  void OmitOutlines() { omits_outlines_ = true; }
   bool MayFetch() const { return may_fetch_; }
   // Returns the first page that was missed without a request for it, or 0.
   PageNumber GetUnrequestedPage() const { return unrequested_page_; }
@@ -46,7 +49,7 @@ class CachedSnapshot final : public Snapshot {
     return snapshot_->FindDifference(other_lsn, max_page_count);
   }
   std::optional<PageOutline> FindPageOutline(PageNumber page_number) const override {
-    return snapshot_->FindPageOutline(page_number);
+    return omits_outlines_ ? std::nullopt : snapshot_->FindPageOutline(page_number);
   }
   bool MayShareTree(PageNumber first_page, PageNumber second_page) const override {
     return snapshot_->MayShareTree(first_page, second_page);
@@ -75,11 +78,16 @@ class CachedSnapshot final : public Snapshot {
                      ReadContext& context) const override {
     if (may_fetch_ || unrequested_page_ == 0) snapshot_->PrefetchPages(page_numbers, context);
   }
+  void DropPrefetches() const override {
+    if (may_fetch_) snapshot_->DropPrefetches();
+  }
+  uint64_t GetPrefetchDropCount() const override { return snapshot_->GetPrefetchDropCount(); }
 
  private:
   const SnapshotRef snapshot_;
   const bool is_local_only_;
   bool may_fetch_ = false;
+  bool omits_outlines_ = false;
   mutable std::atomic<PageNumber> unrequested_page_ = 0;
 };
 
@@ -233,9 +241,31 @@ std::optional<Result<QueryAnswer>> ReplicaExecutor::TryExecuteQuery(
   }
   cold_count.Increment();
   const PageNumber page_number = snapshot->GetUnrequestedPage();
-  if (page_number == 0 || missed_pages_.RecordMiss(replica->GetId(), page_number))
+  if (page_number == 0) {
     StartWarming(replica, query);
+  } else {
+    WarmAtRepeatedMiss(replica, query, page_number,
+                       snapshot->FindPageOutline(page_number).has_value());
+  }
   return std::nullopt;
+}
+
+void ReplicaExecutor::WarmAtRepeatedMiss(const std::shared_ptr<Replica>& replica,
+                                         const ActiveQuery& query, PageNumber page_number,
+                                         bool is_interior) {
+  const bool is_page_repeated = misses_.RecordMiss(replica->GetId(), page_number);
+  // Hundreds of keys share an interior page, so its repetition says nothing about the pages below.
+  const bool is_read_repeated =
+      is_interior ? misses_.RecordMiss(replica->GetId(),
+                                       ComputeChecksum(SerializeValue(query.request.program)))
+                  : is_page_repeated;
+  if (is_read_repeated) {
+    StartWarming(replica, query);
+  } else if (is_page_repeated) {
+    // An expired deadline starts the request and does not wait for it.
+    ReadContext expired_context{TimePoint(), StorePriority::kPrefetch};
+    std::ignore = replica->GetPages().GetVisibleSnapshot()->ReadPage(page_number, expired_context);
+  }
 }
 
 void ReplicaExecutor::StartWarming(const std::shared_ptr<Replica>& replica,
@@ -256,10 +286,16 @@ void ReplicaExecutor::StartWarming(const std::shared_ptr<Replica>& replica,
     };
     request.stop_token = {};  // Its client may disconnect as soon as the primary has answered.
     const ByteSink discard = [](std::string_view) { return Status(); };
+    SnapshotRef snapshot = replica->GetPages().GetVisibleSnapshot();
+    if (!WarmsAtFirstMiss(*replica, *snapshot)) {
+      const auto exact_snapshot = std::make_shared<CachedSnapshot>(*replica);
+      exact_snapshot->AllowFetching();
+      exact_snapshot->OmitOutlines();
+      snapshot = exact_snapshot;
+    }
     // After a failure the next read misses again and repeats this.
-    std::ignore = ExecuteOnSnapshot(
-        *replica, format_level, replica->GetPages().GetVisibleSnapshot(), request, session,
-        &discard, StorePriority::kPrefetch, check_progress, /*may_fetch=*/true);
+    std::ignore = ExecuteOnSnapshot(*replica, format_level, snapshot, request, session, &discard,
+                                    StorePriority::kPrefetch, check_progress, /*may_fetch=*/true);
   });
 }
 

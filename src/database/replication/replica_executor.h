@@ -27,10 +27,13 @@ class ReplicaExecutor {
       absl::FunctionRef<bool(const ResponseTimeout&)> try_forward);
 
  private:
+  // `page_number` is the first page that the query has missed.
+  void WarmAtRepeatedMiss(const std::shared_ptr<Replica>& replica, const ActiveQuery& query,
+                          PageNumber page_number, bool is_interior);
   void StartWarming(const std::shared_ptr<Replica>& replica, const ActiveQuery& query);
 
   const NodeContext& node_;
-  MissFilter missed_pages_;
+  MissFilter misses_;
 };
 
 }  // namespace wakedb

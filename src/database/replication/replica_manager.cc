@@ -5,6 +5,7 @@
 #include "database/common/region_restriction.h"
 #include "database/takeover/inherited_tail.h"
 #include "runtime/backoff.h"
+#include "storage/pack/wake_packs.h"
 
 namespace wakedb {
 namespace {
@@ -115,9 +116,10 @@ Status ReplicaManager::RefreshManifest(const std::string& name, Feed& feed) {
   }
   // The packs hold rows, so they are not fetched before the manifest has allowed this region.
   if (!feed.replica) {
+    std::shared_ptr<WakePacks> packs = node_.storage.CreateWakePacks(name);
+    packs->DeferHedges();  // Reads are forwarded meanwhile.
     feed.replica = replicas_.InsertEntry(
-        name,
-        std::make_shared<Replica>(node_, name, manifest, node_.storage.CreateWakePacks(name)));
+        name, std::make_shared<Replica>(node_, name, manifest, std::move(packs)));
   }
   if (manifest.epoch != feed.manifest.epoch || manifest.owner != feed.manifest.owner)
     feed.follower.reset();

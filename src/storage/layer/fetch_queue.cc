@@ -364,7 +364,10 @@ void FetchQueue::StartFetch(const FetchRef& fetch) {
   const Duration max_timeout =
       context.priority == StorePriority::kPrefetch ? kMinFetchTimeout : kMaxFetchTimeout;
   context.deadline = std::clamp(context.deadline, now + kMinFetchTimeout, now + max_timeout);
-  context.is_steady_state = fetch->is_part_of_scan || now - creation_time_ > kWakeDuration;
+  const WakePacks* const packs = reader_.GetPacks();
+  context.is_steady_state =
+      fetch->is_part_of_scan || now - creation_time_ > kWakeDuration ||
+      (context.priority == StorePriority::kPrefetch && packs && packs->DefersHedges());
   const size_t pending_count = lane.running_count + lane.queue.size();
   context.is_in_wide_round = pending_count > kWideRoundRequestCount;
   context.round_request_count = std::clamp<size_t>(pending_count, 1, UINT16_MAX);

@@ -117,7 +117,9 @@ void WakePacks::StartFetch(PackKind kind) {
   ++pending_count_;
   Task task = [this, self = shared_from_this(), kind] {
     // Without the pack, reads use the layers.
-    if (!SkipFetch(kind)) std::ignore = FetchPack(kind, {GetTime() + kFetchTimeout});
+    if (!SkipFetch(kind))
+      std::ignore = FetchPack(
+          kind, {.deadline = GetTime() + kFetchTimeout, .is_steady_state = defers_hedges_});
     FinishFetch();
   };
   GetRuntime().SpawnFiber(SelectParallelTaskWorker(), std::move(task), current_work_tag);

@@ -31,6 +31,10 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   // 0 if that kind of pack is disabled.
   size_t GetMaxPageBytes(PackKind kind) const { return max_page_bytes_[kind]; }
   bool AllowsOutlines() const { return allows_outlines_; }
+  // For a copy whose packs and prefetches no query waits for, so that their GETs are hedged only if
+  // they stall. Call it before StartFetches().
+  void DeferHedges() { defers_hedges_ = true; }
+  bool DefersHedges() const { return defers_hedges_; }
 
   // Replaces the guess of the constructor once the manifest is known. It keeps fetched packs on
   // `disk`, which may be null, and makes StartFetches() fetch those that the guess has cost.
@@ -107,6 +111,7 @@ class WakePacks : public std::enable_shared_from_this<WakePacks> {
   const std::array<size_t, kPackKinds.size()> max_page_bytes_;
   const bool allows_outlines_;
   const std::shared_ptr<BlockSource> source_;
+  bool defers_hedges_ = false;
   std::atomic<ObjectStore*> store_ = nullptr;
 
   std::mutex mutex_;
