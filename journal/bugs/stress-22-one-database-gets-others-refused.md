@@ -20,7 +20,25 @@
 - **Not chosen:** Charging prefetches to the database. Its optional work would then get its own queries refused.
 - **Cost:** Above 78%, a database prefetches 1.5 MiB or 128 requests at a time. In one run each on a busy machine, 4 clients finished 25 joins instead of 31, and 16 clients 3 instead of none.
   With 60 clients no join finishes, before and after the fix.
-- **Tests:** `open/stress-22`, `FetchQueueTest.ReleasesAFetchThatAReaderStartsOutOfOrder` and `FetchQueueTest.MemoryPressureLimitsRunningAndQueuedPrefetches`.
-- **Reopened.** 2 or 3 of about 4,780 reads get 429 when resident memory peaks at 231 MiB. The
-  script failed 2 of 7 runs on 0.5.0 and 0 of 4 on 0.4.0, whose peaks were 226 to 230 MiB, so a
-  regression is not excluded. No fix was tried, and the script is unchanged.
+- **Tests:** `overload/one-database-spares-others.slow.js`, `FetchQueueTest.ReleasesAFetchThatAReaderStartsOutOfOrder` and `FetchQueueTest.MemoryPressureLimitsRunningAndQueuedPrefetches`.
+
+## The intermittent remainder
+
+- **Symptom:** 2 or 3 of about 4,780 reads got 429 at a peak of 231 MiB, in 2 of 7 runs on 0.5.0 and 0 of 4 on 0.4.0, whose peaks were 226 to 230 MiB.
+- **Reproduction:** On two busy cores the script peaked at 206 to 213 MiB, and so did 20 or 300 clients and a faster store. It took a variant: 22 other databases hold 1.2 MB of temporary rows each, and the store pauses for 300 of every 600 ms.
+- **Cause:** One threshold, 232 MiB, both stopped running programs and refused new queries of any database. The ledger only kept a large holder from *starting* programs.
+  Those that had started at low usage then filled the heap with uncharged fetches and cache entries (59 to 112 MiB within 3 s), up to exactly the point at which everyone is refused.
+  The rule is the same in 0.4.0, so whether a run failed depended on a few MiB. No commit was identified as a regression, and none was searched for.
+- **Wrong guess:** A burst of 4,096 fetches whenever usage dips below 78%. The process never had more than about 700 stacks.
+- **Fix:** `MemoryBudget::CheckGrowth()`. A program above 128 KiB or two misses needs further headroom of four times what its database holds beyond a small holder's amount, at most a tenth of the threshold. That also applies in transactions.
+
+  | Variant's runs | Peak MiB | Refused reads |
+  |---|---|---|
+  | Before, with 12, 22 and 30 other databases | 232, 235, 226 | 0, 13, 0 |
+  | Headroom of once the holding | 230, 211, 222, and 218 in transactions | 0 |
+  | Four times | 219, 212, 216 | 0 |
+
+  The factor 1 failed to keep a margin: each refused program lowered the holding, and so raised the threshold of the others. The unchanged script then passed 12 of 12 runs, two at a time on two busy cores, with peaks of 205 to 211 MiB. It had passed there before too, so the variant is the better evidence.
+- **Cost:** A large holder's running statements get 429 from 85% (209 MiB of 256) instead of 95% (232 MiB). Only within that range does a check take the ledger's lock.
+- **Limits:** Many databases that each hold little can still reach the common threshold together.
+- **Tests:** `MemoryLimit.ProgramsOfALargeHolderStopGrowingBeforeOtherDatabasesAreRefused`, and the unchanged script.

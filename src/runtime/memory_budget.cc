@@ -13,6 +13,8 @@ constexpr Duration kContentionDuration = 10s;
 // With less headroom, the allocations between two periodic samples could pass the limit.
 constexpr size_t kResamplingHeadroomBytes = 256 * kMiB;
 constexpr Duration kMaxSampleAge = 1ms;
+// The fetches and page lists of a database's requests take a multiple of what it is charged for.
+constexpr size_t kHolderHeadroomFactor = 4;
 
 RefusalReporter& GetReporter() {
   static RefusalReporter reporter("memory");
@@ -77,6 +79,24 @@ Status MemoryBudget::CheckHeadroom(std::string_view database_name) const {
   return GetReporter().RefuseRequest(
       database_name, fmt::format("the node has {} resident bytes, too many for memory_limit={}",
                                  resident_bytes, GetLimitBytes()));
+}
+
+Status MemoryBudget::CheckGrowth(bool requires_min_headroom) const {
+  if (limit_bytes_ == 0) return {};
+  const size_t resident_bytes = GetResidentBytes();
+  const size_t max_bytes =
+      requires_min_headroom ? max_resident_bytes_.load() : GetThresholdBytes(kQuery);
+  const size_t reserve_bytes = max_bytes / ResourceLedger::kReserveDivisor;
+  if (resident_bytes + reserve_bytes <= max_bytes) return {};
+  if (resident_bytes > max_bytes) return CheckHeadroom();
+  const ResourceLedger::Holder holder =
+      GetRuntime().GetLedger()->GetLargeHolding(Resource::kMemory, current_work_tag.tenant);
+  if (resident_bytes + kHolderHeadroomFactor * holder.amount <= max_bytes) return {};
+  return GetReporter().RefuseRequest(
+      holder.database_name,
+      fmt::format("the database holds {} bytes of memory above its share while the node has {} "
+                  "resident bytes of memory_limit={}",
+                  holder.amount, resident_bytes, GetLimitBytes()));
 }
 
 Status MemoryReservation::ReserveBytes(size_t size_bytes) {

@@ -68,6 +68,10 @@ class MemoryBudget {
   // Refuses a request with kOverloaded if the resident set is above kQuery or leaves less than the
   // minimum headroom.
   Status CheckHeadroom(std::string_view database_name = {}) const;
+  // The same for a running request of the current fiber's database that needs more memory. It also
+  // requires headroom in proportion to ResourceLedger::GetLargeHolding(), so a large holder stops
+  // growing before the queries of other databases are refused.
+  Status CheckGrowth(bool requires_min_headroom) const;
 
   const PoolTotals& GetPoolTotals() const { return *pool_totals_; }
   // Of requests and pools.

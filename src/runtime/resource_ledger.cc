@@ -38,13 +38,15 @@ ResourcePolicy& GetPolicy(Resource resource) {
   return policies[std::to_underlying(resource)];
 }
 
+uint64_t GetMaxSmallAmount(const ResourcePolicy& policy, uint64_t capacity) {
+  return std::max(policy.min_small_amount, capacity / policy.small_share_divisor);
+}
+
 // `usage` includes `added_amount`, and `held_amount` does not.
 bool IsWithinShare(const ResourcePolicy& policy, uint64_t capacity, uint64_t usage,
                    uint64_t held_amount, uint64_t added_amount) {
-  if (held_amount + added_amount <=
-      std::max(policy.min_small_amount, capacity / policy.small_share_divisor))
-    return usage <= capacity;
-  const uint64_t shared_capacity = capacity - capacity / 10;
+  if (held_amount + added_amount <= GetMaxSmallAmount(policy, capacity)) return usage <= capacity;
+  const uint64_t shared_capacity = capacity - capacity / ResourceLedger::kReserveDivisor;
   return usage <= shared_capacity && held_amount / policy.share_factor <= shared_capacity - usage;
 }
 
@@ -71,6 +73,17 @@ std::vector<ResourceLedger::Holder> ResourceLedger::ListLargeHolders(Resource re
   std::ranges::sort(holders, std::greater(),
                     [](const Holder& holder) { return std::pair(holder.amount, holder.tenant); });
   return holders;
+}
+
+ResourceLedger::Holder ResourceLedger::GetLargeHolding(Resource resource, TenantId tenant) {
+  const size_t index = std::to_underlying(resource);
+  const std::lock_guard lock(mutex_);
+  const std::optional<uint64_t> capacity = capacities_[index];
+  const auto account = accounts_.find(tenant);
+  if (!capacity || account == accounts_.end()) return {tenant};
+  const uint64_t amount = account->second.amounts[index];
+  return {tenant, account->second.database_name,
+          amount - std::min(amount, GetMaxSmallAmount(GetPolicy(resource), *capacity))};
 }
 
 Status ResourceLedger::TryApplyChange(const Change& change, std::optional<uint64_t> usage) {

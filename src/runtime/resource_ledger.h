@@ -43,11 +43,16 @@ class ResourceLedger {
     uint64_t amount = 0;
   };
 
+  // This fraction of a capacity is the reserve for small holders.
+  static constexpr uint64_t kReserveDivisor = 10;
+
   // A resource is unlimited until this call.
   void SetCapacity(Resource resource, uint64_t capacity);
   uint64_t GetTotal(Resource resource);
   // Returns the databases that hold at least `min_amount`, largest first.
   std::vector<Holder> ListLargeHolders(Resource resource, uint64_t min_amount);
+  // Its `amount` is what `tenant` holds beyond the maximum of a small holder.
+  Holder GetLargeHolding(Resource resource, TenantId tenant);
 
  private:
   friend class ResourceCharge;

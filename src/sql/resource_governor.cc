@@ -81,9 +81,8 @@ void ResourceGovernor::MarkEarlierBytesResident() {
 Status ResourceGovernor::CheckResidentMemory(bool is_small_program) const {
   const MemoryBudget& budget = GetRuntime().GetMemoryBudget();
   const bool has_session_state = is_in_transaction_ || authorizer_.HasCreatedTemporaryObject();
-  if (has_session_state && (is_small_program || !budget.IsResidentAbove(MemoryBudget::kQuery)))
-    return {};
-  return budget.CheckHeadroom();
+  if (is_small_program) return has_session_state ? Status() : budget.CheckHeadroom();
+  return budget.CheckGrowth(/*requires_min_headroom=*/!has_session_state);
 }
 
 bool ResourceGovernor::ReserveMemory(size_t added_result_bytes) {

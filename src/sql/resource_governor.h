@@ -39,7 +39,8 @@ class ResourceGovernor {
   bool ReserveMemory(size_t added_result_bytes = 0);
   // Fails with kOverloaded if the node has no memory for another query, because the exempt bytes of
   // hundreds of admitted programs add up. A session with a transaction or temporary objects is
-  // refused later, and never if `is_small_program`.
+  // refused later, and never if `is_small_program`. Other programs of a large holder are refused
+  // earlier.
   Status CheckResidentMemory(bool is_small_program) const;
   // Counts bytes written to the write set, which buffers them.
   void RecordBufferedBytes(size_t size_bytes);

@@ -316,6 +316,38 @@ TEST(MemoryLimit, RunningProgramStopsGrowingBelowItsExemptBytes) {
   });
 }
 
+TEST(MemoryLimit, ProgramsOfALargeHolderStopGrowingBeforeOtherDatabasesAreRefused) {
+  for (const bool is_in_transaction : {false, true}) {
+    RunWithCluster(MakeOptions(), [&](TestCluster& cluster) {
+      CreateDatabases(cluster, 2);
+      // Each stays below its exempt bytes, and runs on a connection that it already has.
+      const std::string sql =
+          FormatSeries(100'000) + "SELECT zeroblob(10000) FROM n WHERE i % 10000 = 0";
+      const auto run_program = [&](const std::string& name) {
+        TestCluster::Client client(cluster, "us-0", name);
+        if (is_in_transaction) {
+          EXPECT_OK(client.ExecuteSql({"BEGIN"}));
+        }
+        return client.ExecuteSql({sql});
+      };
+      ASSERT_OK(run_program("0"));
+      ASSERT_OK(run_program("1"));
+      size_t refusal_count = 0;
+      TaskGroup programs;
+      for (int index = 0; index < 16; ++index)
+        programs.SpawnTask(
+            [&] { refusal_count += run_program("0").HasError(ErrorCode::kOverloaded); });
+      programs.SpawnTask([&] { EXPECT_OK(run_program("1")); });
+      const auto ledger =
+          cluster.CallService("us-0", [](DatabaseService&) { return GetRuntime().GetLedger(); });
+      while (ledger->GetTotal(Resource::kSqlConnections) < 17) SleepFor(1ms);
+      SetMemoryUse(cluster, 92);
+      programs.JoinAll();
+      EXPECT_GE(refusal_count, 8);
+    });
+  }
+}
+
 TEST(MemoryLimit, TenantsShareOneBudget) {
   RunWithCluster(MakeOptions(), [](TestCluster& cluster) {
     CreateDatabases(cluster, 8);

@@ -26,7 +26,6 @@ const intermittentBugIds = [
   "ops-49",
   "ops-70",
   "sql-122",
-  "stress-22",
   "txn-511",
   "user-505",
 ];
@@ -41,7 +40,7 @@ const longestScripts = [
   "overload/replica-warming-ends-with-request.slow.js",
   "memory/inherited-delta-tails-fit-limit.slow.js",
   "memory/transfers-release-memory.slow.js",
-  "open/stress-22-one-database-fails-other-reads.js",
+  "overload/one-database-spares-others.slow.js",
   "memory/returning-columns-are-bounded.slow.js",
   "upgrade/replica-of-old-primary-serves-indexed-reads.slow.js",
   "streams/steady-reader-gets-whole-result.slow.js",
