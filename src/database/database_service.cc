@@ -165,7 +165,7 @@ class NodeDatabaseService final : public DatabaseService {
  private:
   Status RunJobStep(StoredJob& stored, WallTime now) {
     return std::holds_alternative<PurgeTask>(stored.job.task) ? purges_.RunJobStep(stored, now)
-                                                              : fleet_jobs_.ResumeJob(stored);
+                                                              : fleet_jobs_.ResumeJob(stored, now);
   }
 
   // An evicted process does not exit: restarted by its supervisor, it would evict its successor.

@@ -29,7 +29,8 @@ size_t MemoryPool::GetShareBytes() const {
 }
 
 PoolReservation MemoryPool::ReserveBytes(size_t size_bytes, TimePoint deadline,
-                                         uint32_t failure_count) {
+                                         uint32_t failure_count,
+                                         const std::stop_token& stop_token) {
   if (const size_t limit_bytes = GetRuntime().GetMemoryBudget().GetLimitBytes())
     size_bytes = std::min(size_bytes, limit_bytes / kHeadroomDivisor);
   PoolReservation reservation;
@@ -39,9 +40,9 @@ PoolReservation MemoryPool::ReserveBytes(size_t size_bytes, TimePoint deadline,
   while (true) {
     const bool has_turn = entry == waiters_.begin() && reservation_count_ < policy_.max_count;
     if (has_turn && TryAddBytes(reservation, size_bytes, /*is_required=*/false)) break;
-    if (GetTime() >= deadline) break;
+    if (GetTime() >= deadline || stop_token.stop_requested()) break;
     waiter.is_first.WaitForNotification(
-        lock, has_turn ? std::min(deadline, GetTime() + kPollInterval) : deadline);
+        lock, has_turn ? std::min(deadline, GetTime() + kPollInterval) : deadline, stop_token);
   }
   waiters_.erase(entry);
   NotifyFirstWaiter();

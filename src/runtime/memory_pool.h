@@ -66,8 +66,10 @@ class MemoryPool {
   size_t GetShareBytes() const;
 
   // For a pool of transfers. Waiters are served by `failure_count`, the number of the transfer's
-  // failed attempts, and then in arrival order. Returns an empty reservation at `deadline`.
-  PoolReservation ReserveBytes(size_t size_bytes, TimePoint deadline, uint32_t failure_count = 0);
+  // failed attempts, and then in arrival order. Returns an empty reservation at `deadline`, or once
+  // `stop_token` is stopped.
+  PoolReservation ReserveBytes(size_t size_bytes, TimePoint deadline, uint32_t failure_count = 0,
+                               const std::stop_token& stop_token = {});
 
   // For a pool of records. `reservation` is empty or of this pool. If `is_required`, no threshold
   // of the resident set applies. Never suspends.

@@ -309,8 +309,9 @@ Status ListJobs(const AdminRequest& request) {
 
 Status StartJob(const AdminRequest& request) {
   ASSIGN_OR_RETURN(const std::string_view body, request.exchange.ReadBody(kMaxJobBodySize));
-  ASSIGN_OR_RETURN(const FleetJobRequest parsed, ParseJobBody(body));
+  ASSIGN_OR_RETURN(FleetJobRequest parsed, ParseJobBody(body));
   RETURN_IF_ERROR(request.CheckName(parsed.selector.prefix));
+  parsed.token_prefix = request.name_prefix;
   ASSIGN_OR_RETURN(const Job job, request.BindClient()->StartJob(parsed));
   SendJsonResponse(request.exchange, 201, FormatJob(job));
   return {};

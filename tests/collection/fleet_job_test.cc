@@ -106,6 +106,89 @@ INSTANTIATE_TEST_SUITE_P(Kinds, FleetJobKill,
                          testing::Values(FleetJobKind::kMigrate, FleetJobKind::kPatch,
                                          FleetJobKind::kDelete, FleetJobKind::kPurge));
 
+TEST(FleetJob, WaitingPurgeJobsHoldNoSlotAndStillFinish) {
+  constexpr size_t kCount = 70;
+  TestClusterOptions options = MakeFleetOptions();
+  options.database.collection.grace_period = 5min;
+  const auto test = [&](CollectionFixture& fixture) {
+    std::vector<JobId> ids;
+    for (size_t index = 0; index < kCount; ++index, SleepFor(1s)) {
+      const std::string name = MakeName(100 + index);
+      ASSERT_OK(fixture.CreateDatabase(name));
+      ASSERT_OK_AND_ASSIGN(const Job job,
+                           StartJob(fixture, {.kind = FleetJobKind::kPurge, .selector = {name}}));
+      ids.push_back(job.id);
+    }
+    ASSERT_TRUE(fixture.cluster.CallAdministration("us-0", &Administration::InspectJob, ids[0])
+                    ->IsRunning());
+    SleepFor(15min);
+    for (const JobId id : ids)
+      ExpectCounts(fixture.WaitForJob(id).value(), JobState::kSucceeded, 1);
+  };
+  RunWithFixture(test, options);
+}
+
+TEST(FleetJob, StalledJobsOfTenantsDelayNoJobOfTheOperator) {
+  TestClusterOptions options = MakeFleetOptions();
+  options.database.memory_limit_bytes = 100 * kMiB;
+  const auto test = [&](CollectionFixture& fixture) {
+    CreateFleet(fixture, 20);
+    fixture.bucket.SetInterceptor([](const InterceptedRequest& request, RequestBehavior& behavior) {
+      if (IsPut(request, "manifests/app-")) behavior.first_byte_delay = 1h;
+    });
+    const auto fill_slots = [&](const std::string& token_prefix) {
+      FleetJobRequest request = MakeRequest(FleetJobKind::kMigrate);
+      request.concurrency = 20;
+      request.token_prefix = token_prefix;
+      size_t count = 0;
+      while (count < 100 && StartJob(fixture, request)) ++count;
+      return count;
+    };
+    EXPECT_EQ(fill_slots("app-"), 32);
+    EXPECT_EQ(fill_slots("app"), 32);
+    EXPECT_EQ(fill_slots("ap"), 0);
+    SleepFor(1s);
+    FleetJobRequest request = MakeRequest(FleetJobKind::kMigrate);
+    request.selector = {"other"};
+    const TimePoint start_time = GetTime();
+    ExpectCounts(RunJob(fixture, request), JobState::kSucceeded, 1);
+    EXPECT_LT(GetTime() - start_time, 3s);
+    fixture.bucket.SetInterceptor(nullptr);
+  };
+  RunWithFixture(test, options);
+}
+
+TEST(FleetJob, MemoryLimitBoundsTheMigrationsThatRunOnEachNode) {
+  constexpr size_t kCount = 60;
+  TestClusterOptions options = MakeFleetOptions();
+  options.database.memory_limit_bytes = 100 * kMiB;
+  const auto test = [&](CollectionFixture& fixture) {
+    CreateFleet(fixture, kCount);
+    FleetJobRequest request = MakeRequest(FleetJobKind::kMigrate);
+    request.migration.sql =
+        fmt::format("INSERT INTO items(value) VALUES ('{}')", std::string(200'000, 'x'));
+    request.concurrency = kCount;
+    // A migration starts with the claim of its database.
+    std::set<std::string> claimed_keys;
+    Future<bool> release;
+    fixture.bucket.SetInterceptor([&](const InterceptedRequest& write, RequestBehavior&) {
+      if (!IsPut(write, "manifests/app-")) return;
+      claimed_keys.insert(write.key);
+      release.WaitForValue();
+    });
+    ASSERT_OK_AND_ASSIGN(const Job job, StartJob(fixture, request));
+    SleepFor(1s);
+    // Three of 2 MiB fit in a sixteenth of each node's limit.
+    EXPECT_EQ(claimed_keys.size(), 6);
+    release.SetValue(true);
+    ExpectCounts(fixture.WaitForJob(job.id).value(), JobState::kSucceeded, kCount);
+    fixture.bucket.SetInterceptor(nullptr);
+    for (size_t index = 0; index < kCount; ++index)
+      EXPECT_EQ(CountItems(fixture, MakeName(index)), 41);
+  };
+  RunWithFixture(test, options);
+}
+
 TEST(FleetJob, PausedWorkerAppliesAndCountsNothingTwice) {
   for (int delay_ms = 0; delay_ms < 200; delay_ms += 20) {
     const auto test = [&](CollectionFixture& fixture) {

@@ -78,8 +78,11 @@ struct FleetJobRequest {
   bool is_dry_run = false;
   // How many databases it works on at once. 0 selects the default.
   uint64_t concurrency = 0;
+  // The prefix to which the requester's token is limited. It is empty for the operator.
+  std::string token_prefix;
 
   WAKEDB_FIELDS(kind, selector, migration, settings, is_dry_run, concurrency)
+  WAKEDB_FIELDS_V5(token_prefix)
 };
 
 enum class FleetPhase : uint8_t {

@@ -14,7 +14,7 @@ constexpr Duration kBacklogPollInterval = 50ms;
 struct ActionMessage {
   FleetJobRequest request;
   SelectedDatabase database;
-  // Absent from a worker of release 0.4.0.
+  // Absent from a worker of release 0.4.0, which sends `request.migration` instead.
   std::optional<JobId> job_id;
 
   WAKEDB_FIELDS(request, database)
@@ -51,9 +51,17 @@ Status ApplyRequest(const FleetServices& services, std::optional<JobId> job_id,
                                      .selector = request.selector,
                                      .job_id = job_id};
   if (request.kind == FleetJobKind::kMigrate) {
+    std::shared_ptr<const Migration> stored;
+    if (job_id) {
+      ASSIGN_OR_RETURN(stored, services.job_monitor.ReadMigration(*job_id));
+    }
+    const Migration& migration = stored ? *stored : request.migration;
+    const PoolReservation memory =
+        services.limits->ReserveMigration(request, migration, stop_token);
+    RETURN_IF_ERROR(CheckNotCancelled(stop_token));
     RETURN_IF_ERROR(CheckMayMigrate(services, name, request.selector, conditions));
     return ApplyMigration(*services.open_session(name),
-                          {name, database_id, services.node.GetFormatLevel()}, request.migration,
+                          {name, database_id, services.node.GetFormatLevel()}, migration,
                           stop_token);
   }
   const auto administration = services.bind_administration(conditions);

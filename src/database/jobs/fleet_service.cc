@@ -8,7 +8,6 @@
 namespace wakedb {
 namespace {
 
-constexpr size_t kMaxWorkerCount = 64;
 constexpr size_t kMaxConcurrency = 4096;
 // An action mostly waits for the store (journal/fleet-jobs.md).
 constexpr size_t kDefaultConcurrencyPerNode = 32;
@@ -44,17 +43,17 @@ Result<Job> FleetService::StartJob(FleetJobRequest request, const StoreContext& 
     request.concurrency = std::clamp<size_t>(kDefaultConcurrencyPerNode * node_count,
                                              kDefaultConcurrencyPerNode, kMaxConcurrency);
   }
-  Job job{.id = GenerateUniqueId(),
-          .creation_time = node.clock.GetCurrentTime(),
-          .task = FleetTask{std::move(request)}};
-  RETURN_IF_ERROR(ReserveWorker(job.id));
-  absl::Cleanup release_worker = [&] { ReleaseWorker(job.id); };
+  Job job{.id = GenerateUniqueId(), .creation_time = node.clock.GetCurrentTime()};
+  RETURN_IF_ERROR(services_.limits->AddWorker(job.id, request));
+  absl::Cleanup release_worker = [&] { services_.limits->RemoveWorker(job.id); };
+  if (node.GetFormatLevel() < FormatLevel::kV5) request.token_prefix.clear();
+  job.task = FleetTask{std::move(request)};
   Result<StoredJob> stored = CreateJob(node.stores, job, context);
   if (stored.HasError(ErrorCode::kOutcomeUnknown))
     stored.error().message += fmt::format(" (job {} may have started)", job.id.ToString());
   RETURN_IF_ERROR(stored);
   std::move(release_worker).Cancel();
-  SpawnWorker(*stored);
+  SpawnWorker(*std::move(stored));
   return job;
 }
 
@@ -74,39 +73,30 @@ Result<Job> FleetService::CancelJob(JobId id, const StoreContext& context) {
   return std::move(stored.job);
 }
 
-Status FleetService::ResumeJob(const StoredJob& stored) {
+Status FleetService::ResumeJob(StoredJob& stored, WallTime now) {
   const NodeContext& node = services_.node;
   const JobId id = stored.job.id;
   const UniqueId local_id = node.GetLocalNode().incarnation;
-  const UniqueId worker_id = std::get<FleetTask>(stored.job.task).worker_id;
+  const FleetTask& task = std::get<FleetTask>(stored.job.task);
+  const UniqueId worker_id = task.worker_id;
   const auto is_worker = [&](const NodeStatus& peer) {
     return peer.state == NodeState::kActive && peer.node->incarnation == worker_id;
   };
   if (worker_id != local_id && std::ranges::any_of(node.membership.ListNodes(), is_worker))
     return {};
-  if (const std::lock_guard lock(mutex_); running_ids_.contains(id)) return {};
-  RETURN_IF_ERROR(ReserveWorker(id));
+  if (services_.limits->HasWorker(id)) return {};
+  if (task.position.phase == FleetPhase::kWaitingForPurges)
+    return AdvanceWaitingJob(services_, stored, now);
+  RETURN_IF_ERROR(services_.limits->AddWorker(id, task.request));
   SpawnWorker(stored);
   return {};
 }
 
-Status FleetService::ReserveWorker(JobId id) {
-  const std::lock_guard lock(mutex_);
-  if (running_ids_.size() >= kMaxWorkerCount)
-    return MakeError(ErrorCode::kOverloaded, "this node runs {} jobs already", kMaxWorkerCount);
-  running_ids_.insert(id);
-  return {};
-}
-
-void FleetService::ReleaseWorker(JobId id) {
-  const std::lock_guard lock(mutex_);
-  running_ids_.erase(id);
-}
-
-void FleetService::SpawnWorker(const StoredJob& stored) {
-  SpawnFiberOnAnyWorker([this, stored] {
-    RunFleetWorker(services_, stored);
-    ReleaseWorker(stored.job.id);
+void FleetService::SpawnWorker(StoredJob stored) {
+  SpawnFiberOnAnyWorker([this, stored = std::move(stored)]() mutable {
+    const JobId id = stored.job.id;
+    RunFleetWorker(services_, std::move(stored));
+    services_.limits->RemoveWorker(id);
   });
 }
 

@@ -1,9 +1,5 @@
 #pragma once
 
-#include <absl/base/thread_annotations.h>
-
-#include <set>
-
 #include "database/jobs/fleet_worker.h"
 
 namespace wakedb {
@@ -27,17 +23,12 @@ class FleetService {
   const FleetServices& GetServices() const { return services_; }
 
   // The JobStep of a fleet job.
-  Status ResumeJob(const StoredJob& stored);
+  Status ResumeJob(StoredJob& stored, WallTime now);
 
  private:
-  Status ReserveWorker(JobId id);
-  void ReleaseWorker(JobId id);
-  void SpawnWorker(const StoredJob& stored);
+  void SpawnWorker(StoredJob stored);
 
   const FleetServices services_;
-  std::mutex mutex_;
-  // The jobs that have a worker in this process.
-  std::set<JobId> running_ids_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace wakedb

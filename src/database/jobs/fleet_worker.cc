@@ -19,6 +19,8 @@ constexpr Duration kDatabaseTimeout = 2min;
 // How often the outcomes are stored, and the job is read for a cancellation or another worker.
 constexpr Duration kCheckpointInterval = 2s;
 constexpr Duration kMaxOutageRetryDelay = 5s;
+// How long one waiting job may delay the reconciler's other jobs.
+constexpr Duration kMaxWaitingStepDuration = 5s;
 constexpr size_t kMaxErrorSize = 300;
 constexpr size_t kReadConcurrency = 64;
 
@@ -53,6 +55,22 @@ class FleetWorker {
       std::ignore = ArchiveJob(node_.stores, stored_, MakeStepContext());
   }
 
+  Status RunWaitingSteps(WallTime now) {
+    for (const TimePoint end_time = GetTime() + kMaxWaitingStepDuration;
+         stored_.job.IsRunning() && !is_waiting_ && GetTime() < end_time;) {
+      RETURN_IF_ERROR(AdvanceJob());
+    }
+    if (!is_waiting_) return {};
+    const auto defer_job = [&](Job& job) {
+      job.last_error.clear();
+      job.due_time =
+          now + std::chrono::ceil<WallTime::duration>(GetRetryInterval(node_.options.collection));
+    };
+    return UpdateJob(node_.stores, stored_, defer_job, MakeStepContext());
+  }
+
+  StoredJob TakeStoredJob() { return std::move(stored_); }
+
  private:
   bool IsOwnJob(const Job& job) const {
     return std::get<FleetTask>(job.task).worker_id == node_.GetLocalNode().incarnation;
@@ -62,6 +80,16 @@ class FleetWorker {
   Status RunStep() {
     ASSIGN_OR_RETURN(stored_, ReadJob(node_.stores, stored_.job.id, MakeStepContext()));
     if (!stored_.job.IsRunning() || !IsOwnJob(stored_.job)) return {};
+    RETURN_IF_ERROR(AdvanceJob());
+    if (!is_waiting_) return {};
+    // The reconciler continues it.
+    const auto release_job = [&](Job& job) {
+      if (IsOwnJob(job)) std::get<FleetTask>(job.task).worker_id = {};
+    };
+    return UpdateJob(node_.stores, stored_, release_job, MakeStepContext());
+  }
+
+  Status AdvanceJob() {
     const FleetTask task = std::get<FleetTask>(stored_.job.task);
     const FleetPosition& position = task.position;
     if (position.phase < FleetPhase::kRunning) return SelectNextPage(task);
@@ -213,7 +241,9 @@ class FleetWorker {
     size_t running_count = 0;
     size_t started_count = 0;
     Future<std::monostate> last_end;
-    const FleetJobRequest request = current.request;
+    // RunFleetAction() needs no migration, which each action's message would copy.
+    std::ignore = std::exchange(current.request.migration, {});
+    const FleetJobRequest& request = current.request;
     const std::stop_source stop_source;
     TaskGroup actions;
     // No checkpoint would count the remaining actions, or see a cancellation.
@@ -222,9 +252,15 @@ class FleetWorker {
       const TimePoint end_time = GetTime() + kCheckpointInterval;
       while (started_count < databases.size() && GetTime() < end_time &&
              permits.AcquirePermit(end_time)) {
+        PoolReservation memory = services_.limits->ReserveAction(request, end_time);
+        if (!memory) {
+          permits.ReleasePermit();
+          break;
+        }
         ++running_count;
-        actions.SpawnTask([&, index = started_count++] {
+        actions.SpawnTask([&, index = started_count++, memory = std::move(memory)]() mutable {
           outcomes[index] = RunAction(request, databases[index], stop_source.get_token());
+          memory = {};
           permits.ReleasePermit();
           if (--running_count == 0 && started_count == databases.size()) last_end.SetValue({});
         });
@@ -271,10 +307,8 @@ class FleetWorker {
       if (purge && purge->job.IsRunning()) ended_count = std::min(ended_count, index);
       return {};
     }));
-    if (ended_count == 0 && !databases.empty()) {
-      SleepFor(GetRetryInterval(node_.options.collection));
-      return {};
-    }
+    is_waiting_ = ended_count == 0 && !databases.empty();
+    if (is_waiting_) return {};
     return RecordStep(initial,
                       [&](Job&, FleetTask& task) { AdvancePosition(task.position, ended_count); });
   }
@@ -282,6 +316,8 @@ class FleetWorker {
   const FleetServices& services_;
   const NodeContext& node_;
   StoredJob stored_;
+  // The purge of the next database was running at the last check.
+  bool is_waiting_ = false;
   // While it selects deleted databases: the ids that the earlier pages have, in ascending order.
   std::optional<std::vector<DatabaseId>> live_ids_;
   UniqueId selection_id_;
@@ -294,6 +330,13 @@ class FleetWorker {
 
 void RunFleetWorker(const FleetServices& services, StoredJob stored) {
   FleetWorker(services, std::move(stored)).RunSteps();
+}
+
+Status AdvanceWaitingJob(const FleetServices& services, StoredJob& stored, WallTime now) {
+  FleetWorker worker(services, std::move(stored));
+  const Status status = worker.RunWaitingSteps(now);
+  stored = worker.TakeStoredJob();
+  return status;
 }
 
 }  // namespace wakedb

@@ -5,8 +5,11 @@
 
 namespace wakedb {
 
-// Takes a fleet job from the worker in `stored`, and advances it until it ends or is taken again.
-// It repeats a step that fails, and shows the error in the job.
+// Takes a fleet job from the worker in `stored`, and advances it until it ends, is taken again,
+// or must wait for a purge. It repeats a step that fails, and shows the error in the job.
 void RunFleetWorker(const FleetServices& services, StoredJob stored);
+
+// The JobStep of a job in FleetPhase::kWaitingForPurges, which needs no worker.
+Status AdvanceWaitingJob(const FleetServices& services, StoredJob& stored, WallTime now);
 
 }  // namespace wakedb

@@ -10,8 +10,12 @@ namespace {
 
 constexpr Duration kReadTimeout = 5s;
 
-Status ReadJobStatus(const RegionalStores& stores, JobId id) {
-  ASSIGN_OR_RETURN(const StoredJob stored, ReadJob(stores, id, {GetTime() + kReadTimeout}));
+// Sets `migration` if it is null. That of a job never changes.
+Status ReadJobStatus(const RegionalStores& stores, JobId id,
+                     std::shared_ptr<const Migration>& migration) {
+  ASSIGN_OR_RETURN(StoredJob stored, ReadJob(stores, id, {GetTime() + kReadTimeout}));
+  if (auto* const task = std::get_if<FleetTask>(&stored.job.task); task != nullptr && !migration)
+    migration = std::make_shared<const Migration>(std::move(task->request.migration));
   if (stored.job.IsRunning()) return {};
   return MakeError(ErrorCode::kNotFound, "job {} has ended", id.ToString());
 }
@@ -25,12 +29,19 @@ struct JobMonitor::SharedRead {
   std::atomic<uint64_t> started_count = 0;
   std::atomic<TimePoint> start_time = TimePoint::min();
   Status status;
+  std::shared_ptr<const Migration> migration;
 };
 
 Status JobMonitor::CheckRequestIsActive(const RequestConditions& conditions,
                                         Duration max_staleness) {
-  if (conditions.job_id) RETURN_IF_ERROR(CheckJobIsRunning(*conditions.job_id, max_staleness));
+  if (conditions.job_id) RETURN_IF_ERROR(ReadRunningJob(*conditions.job_id, max_staleness));
   return CheckNotCancelled(conditions.stop_token);
+}
+
+Result<std::shared_ptr<const Migration>> JobMonitor::ReadMigration(JobId id) {
+  ASSIGN_OR_RETURN(auto migration, ReadRunningJob(id, kMaxStaleness));
+  if (migration) return migration;
+  return MakeError(ErrorCode::kInvalidArgument, "job {} has no migration", id.ToString());
 }
 
 std::shared_ptr<JobMonitor::SharedRead> JobMonitor::GetSharedRead(JobId id) {
@@ -44,7 +55,8 @@ std::shared_ptr<JobMonitor::SharedRead> JobMonitor::GetSharedRead(JobId id) {
   return read;
 }
 
-Status JobMonitor::CheckJobIsRunning(JobId id, Duration max_staleness) {
+Result<std::shared_ptr<const Migration>> JobMonitor::ReadRunningJob(JobId id,
+                                                                    Duration max_staleness) {
   const std::shared_ptr<SharedRead> read = GetSharedRead(id);
   // A count orders the read after this call without a clock, which may stand still in a pause.
   const uint64_t earlier_count = read->started_count;
@@ -53,9 +65,10 @@ Status JobMonitor::CheckJobIsRunning(JobId id, Duration max_staleness) {
   if (read->started_count == earlier_count && read->start_time.load() <= min_time) {
     ++read->started_count;
     read->start_time = GetTime();
-    read->status = ReadJobStatus(stores_, id);
+    read->status = ReadJobStatus(stores_, id, read->migration);
   }
-  return read->status;
+  RETURN_IF_ERROR(read->status);
+  return read->migration;
 }
 
 }  // namespace wakedb

@@ -23,12 +23,15 @@ class JobMonitor {
   // Fails with kNotFound if the job of `conditions` had ended `max_staleness` before the call, and
   // with a retryable error if it is unreadable or the stop token of `conditions` is stopped.
   Status CheckRequestIsActive(const RequestConditions& conditions, Duration max_staleness = {});
+  // Returns the migration of a job that was running `kMaxStaleness` before the call.
+  Result<std::shared_ptr<const Migration>> ReadMigration(JobId id);
 
  private:
   struct SharedRead;
 
   std::shared_ptr<SharedRead> GetSharedRead(JobId id);
-  Status CheckJobIsRunning(JobId id, Duration max_staleness);
+  // Fails unless the job is running.
+  Result<std::shared_ptr<const Migration>> ReadRunningJob(JobId id, Duration max_staleness);
 
   const RegionalStores& stores_;
   std::mutex mutex_;
