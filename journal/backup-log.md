@@ -39,7 +39,7 @@ In simulated time, with 500 wakes that write per second and the profile `standar
 - A reservation that the owner read back from the record was unsafe at the change to level 5: after a PUT with an unknown outcome, the record could have a bounded range while the owner still wrote without a bound.
   An owner now uses only the reservations that it has made itself, also at level 4.
 - The largest lags looked like waits for connections, which open slowly for background requests. Sending a reservation's requests to `backup_store` with the priority of a query changed nothing:
-  1.9 s at p99 and at most 3.7 s in simulated time, and at most 3.2 s under the job. It was dropped. Single slow requests among the six serial ones are the probable cause.
+  1.9 s at p99 and at most 3.7 s in simulated time, and at most 3.2 s under the job. It was dropped. Single slow requests among the six serial ones are the probable cause. [A later fix](bugs/backup-lag-exceeds-two-intervals.md) confirmed that.
 - With two tasks that read the record, the older result could be applied last. A mutex for each database orders them.
 - The first rule for deferring a copy also deferred that of a bulk commit, if it was the first write that the node had captured.
 

@@ -287,6 +287,90 @@ TEST(BackupLog, CommitsWaitForNoCopyOfOtherDatabases) {
   });
 }
 
+// Returns the sorted lags of the commits of a migrate job over `database_count` sleeping databases.
+// `modify_request` sees each request to the backup's bucket.
+std::vector<Duration> MeasureJobLags(size_t database_count,
+                                     const MemoryStore::Interceptor& modify_request) {
+  TestClusterOptions options = MakeSingleNodeOptions();
+  options.store_profile = "standard";
+  options.region_round_trip = 40ms;
+  std::vector<Duration> lags;
+  RunWithBackups(options, [&](BackupFixture& fixture) {
+    ASSERT_OK(RunConcurrently(database_count, 64, [&](size_t index) -> Status {
+      RETURN_IF_ERROR(fixture.cluster.CallAdministration("us-0", &Administration::CreateDatabase,
+                                                         fmt::format("app-{}", index),
+                                                         DatabaseSettings()));
+      return {};
+    }));
+    SleepFor(30s);
+    // No hedge covers two of the profile's stalls or faults in one request.
+    const auto remove_outliers = [](const InterceptedRequest&, RequestBehavior& behavior) {
+      behavior = {.first_byte_delay = std::min<Duration>(behavior.first_byte_delay, 100ms)};
+    };
+    fixture.bucket.SetInterceptor(remove_outliers);
+    std::map<std::string, WallTime> response_times;
+    fixture.backup_bucket.SetInterceptor(
+        [&](const InterceptedRequest& request, RequestBehavior& behavior) {
+          remove_outliers(request, behavior);
+          modify_request(request, behavior);
+          if (!IsPut(request, "-receipt")) return;
+          const auto time = std::chrono::ceil<WallTime::duration>(
+              GetWallTime() + behavior.first_byte_delay + options.region_round_trip / 2);
+          WallTime& first_time = response_times.try_emplace(request.key, time).first->second;
+          first_time = std::min(first_time, time);
+        });
+    const FleetJobRequest request{.selector = {"app-"},
+                                  .migration = {"notes", "CREATE TABLE notes(body)"}};
+    ASSERT_OK_AND_ASSIGN(const Job job, fixture.cluster.CallAdministration(
+                                            "us-0", &Administration::StartJob, request));
+    ASSERT_OK(fixture.WaitForJob(job.id));
+    SleepFor(10s);
+    fixture.backup_bucket.SetInterceptor(nullptr);
+    for (const auto& [key, response_time] : response_times) {
+      const std::vector<std::string> components = absl::StrSplit(key, '/');
+      const StreamId log_id = *StreamId::ParseHex(components.at(components.size() - 2));
+      const SlotNumber slot = std::stoull(components.back());
+      ASSERT_OK_AND_ASSIGN(
+          StoredObject object,
+          fixture.backup_store->GetObject(MakeBackupSegmentKey(log_id, slot), {}, {kNoDeadline}));
+      const SlotContent segment = DecodeSlot(std::move(object.bytes), log_id, slot);
+      for (size_t index = 0; index < segment.header.chunks.size(); ++index) {
+        ASSERT_OK_AND_ASSIGN(const auto records, DecodeChunk(segment, index));
+        for (const RecordRef& record : records)
+          lags.push_back(response_time - record->commit.commit_time);
+      }
+    }
+  });
+  std::ranges::sort(lags);
+  return lags;
+}
+
+TEST(BackupLog, StalledRequestsKeepTheLagOfAJobWithinTwoIntervals) {
+  constexpr size_t kCount = 1500;
+  // The first request for every tenth object of the log, and every hundredth other one, stalls.
+  std::set<std::string> log_keys;
+  std::set<std::string> other_keys;
+  const auto lags =
+      MeasureJobLags(kCount, [&](const InterceptedRequest& request, RequestBehavior& behavior) {
+        const bool is_log = request.key.contains(kBackupLogPrefix);
+        std::set<std::string>& keys = is_log ? log_keys : other_keys;
+        if (keys.insert(request.key).second && keys.size() % (is_log ? 10 : 100) == 0)
+          behavior.first_byte_delay += 2s;
+      });
+  ASSERT_GE(lags.size(), kCount);
+  EXPECT_LE(lags.back(), 2s);
+}
+
+TEST(BackupLog, SlowReservationsKeepTheLagOfAJobWithinTwoIntervals) {
+  constexpr size_t kCount = 1000;
+  const auto lags =
+      MeasureJobLags(kCount, [](const InterceptedRequest& request, RequestBehavior& behavior) {
+        if (!request.key.contains(kBackupLogPrefix)) behavior.first_byte_delay += 170ms;
+      });
+  ASSERT_GE(lags.size(), kCount);
+  EXPECT_LE(lags.back(), 2s);
+}
+
 TEST(BackupLog, FirstSnapshotPrecedesCopiesThatOnlyShortenALog) {
   RunWithBackups(MakeSingleNodeOptions(), [](BackupFixture& fixture) {
     constexpr size_t kCount = 500;

@@ -241,11 +241,11 @@ TEST(Backup, DamagedSegmentFailsARestoreOfItsCommits) {
     SleepFor(kMaxLag);
     ASSERT_OK_AND_ASSIGN(const auto intact, fixture.RestoreBackup("intact", {"db"}));
     fixture.backup_bucket.SetInterceptor([&](const InterceptedRequest& request, RequestBehavior&) {
-      if (!IsPut(request, "backup-logs/") || request.priority != StorePriority::kFlush) return;
+      if (!IsPut(request, "backup-logs/") || request.priority == StorePriority::kBackground) return;
       std::string bytes = *request.bytes;
       bytes.back() ^= 1;
       std::ignore = fixture.backup_store->PutObject(request.key, ShareBytes(std::move(bytes)), {},
-                                                    {kNoDeadline});
+                                                    {kNoDeadline, StorePriority::kBackground});
     });
     ASSERT_OK(fixture.UpdateRow("db"));
     SleepFor(kMaxLag);

@@ -78,6 +78,14 @@ inline StoreContext MakeBackupContext(StorePriority priority = StorePriority::kF
   return {.deadline = GetTime() + 30s, .priority = priority, .fails_if_unreachable = true};
 }
 
+// For a request that commits wait for on their way to the backup. It precedes the copies, and is
+// hedged, but late (journal/backup-log.md).
+inline StoreContext MakeBackupLogContext() {
+  StoreContext context = MakeBackupContext(StorePriority::kQuery);
+  context.is_steady_state = true;
+  return context;
+}
+
 Result<StoredBackup> ReadBackup(ObjectStore& store, DatabaseId database_id,
                                 const StoreContext& context);
 // Has the outcomes of ObjectStore::PutObject(). It changes the ETag only after a success.

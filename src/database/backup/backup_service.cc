@@ -56,6 +56,8 @@ void BackupService::StartFibers() {
       // The reservations that this requests are stored before the next segment.
       SleepUntil(start_time + interval / 2);
       CapturePrimaries();
+      // Otherwise the commits that have missed a segment would wait for a second interval.
+      if (has_late_reservation_) WriteSegment();
       SleepUntil(start_time + interval);
     }
   });
@@ -219,6 +221,9 @@ void BackupService::FinishTask(Entry& entry, TaskKind kind, const Status& status
   Task& task = entry.tasks[kind];
   task.is_scheduled = false;
   if (status) {
+    if (kind == kReservation && std::exchange(entry.has_missed_segment, false) &&
+        GetTime() - *task.request_time > node_.options.backup.interval / 2)
+      has_late_reservation_ = true;
     task.failure_count = 0;
     task.request_time = task.next_request_time;
     return ScheduleTask(entry, kind);
@@ -292,11 +297,14 @@ bool BackupService::WriteSegment() {
   PendingSegment segment{.free_bytes = max_bytes};
   {
     const std::lock_guard lock(mutex_);
+    has_late_reservation_ = false;
     segment.slot = next_slot_;
     auto position = entries_.upper_bound(last_written_id_);
     for (size_t index = 0; index < entries_.size() && segment.free_bytes > 0; ++index, ++position) {
       if (position == entries_.end()) position = entries_.begin();
-      position->second.tail.TakeRuns(segment);
+      Entry& entry = position->second;
+      entry.tail.TakeRuns(segment);
+      entry.has_missed_segment = entry.tail.NeedsReservation(segment.slot);
     }
     if (segment.runs.empty()) return false;
     next_slot_ += kSlotsPerSegment;
@@ -325,9 +333,10 @@ void BackupService::StoreLogObject(SlotNumber slot, const SharedBytes& bytes) {
   const std::string key = MakeBackupSegmentKey(log_id_, slot);
   for (Backoff backoff(node_.options.backup.interval, 100ms);; backoff.WaitBeforeRetry()) {
     // The condition keeps a delayed attempt from undoing an erasure.
+    // Hedges and the priority keep one stalled request from delaying every database.
     const auto etag = node_.options.backup.store->PutObject(
         key, bytes, PutCondition::RequireAbsent(),
-        MakeUploadContext({kNoDeadline, StorePriority::kFlush}));
+        MakeUploadContext({kNoDeadline, StorePriority::kQuery}));
     if (etag || etag.HasError(ErrorCode::kPreconditionFailed)) return;
     ReportFailure("segment=" + key, etag.error());
   }

@@ -81,6 +81,8 @@ class BackupService final : public BackupObserver {
     std::array<Task, kTaskKindCount> tasks;
     // RequestUpdate() has been called since the start of the last small copy.
     bool has_changed_settings = false;
+    // The last segment lacks its commits, because they waited for a reservation.
+    bool has_missed_segment = false;
     // Held from a read of the record until `tail` has it, so that none is applied after a later
     // one.
     FiberMutex record_mutex;
@@ -129,6 +131,8 @@ class BackupService final : public BackupObserver {
   StreamId log_id_;
   // The next segment starts after it, so that a busy database delays no other.
   DatabaseId last_written_id_;
+  // A reservation that missed the last segment has ended after over half of `backup_interval`.
+  std::atomic<bool> has_late_reservation_ = false;
 
   std::mutex mutex_;
   std::map<DatabaseId, Entry> entries_ ABSL_GUARDED_BY(mutex_);

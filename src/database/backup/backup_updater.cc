@@ -82,7 +82,7 @@ Status AddHistoryObjects(ObjectStore& home, const Manifest& manifest, uint64_t b
 
 Result<BackupUpdate> BackupUpdater::UpdateSettings(
     const BackupSubject& subject, const std::optional<SlotReservation>& reservation) {
-  const StoreContext context = MakeBackupContext();
+  const StoreContext context = reservation ? MakeBackupLogContext() : MakeBackupContext();
   return RetryUntilDeadline(
       context.deadline, ErrorCode::kUnavailable, [&]() -> Result<BackupUpdate> {
         BackupUpdate update;
@@ -91,7 +91,8 @@ Result<BackupUpdate> BackupUpdater::UpdateSettings(
         // The manifest is read after each version of the record: a node that has changed it
         // meanwhile may have found nothing to do.
         while (true) {
-          ASSIGN_OR_RETURN(update.manifest, FindBackedUpManifest(node_, catalog_, subject, record));
+          ASSIGN_OR_RETURN(update.manifest,
+                           FindBackedUpManifest(node_, catalog_, subject, record, context));
           const std::string previous_bytes = SerializeValue(record);
           const bool was_active = record.IsActive();
           if (update.manifest) {
@@ -140,8 +141,8 @@ Result<bool> HasPurgeJob(const NodeContext& node, DatabaseId database_id) {
 
 Result<std::optional<Manifest>> FindBackedUpManifest(const NodeContext& node, Catalog& catalog,
                                                      const BackupSubject& subject,
-                                                     const BackupRecord& record) {
-  const StoreContext context = MakeBackupContext();
+                                                     const BackupRecord& record,
+                                                     const StoreContext& context) {
   Result<VersionedManifest> live = catalog.FindManifest(subject.name, context);
   if (!live.HasError(ErrorCode::kNotFound)) RETURN_IF_ERROR(live);
   if (live && live->manifest.database_id == subject.database_id) return std::move(live->manifest);

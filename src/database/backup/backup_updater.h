@@ -24,9 +24,9 @@ struct BackupUpdate {
 
 // Returns the live or deleted manifest of the database of `record`, if this cluster has one.
 // Absence proves no deletion: the bucket may be lost, or the backup may be another cluster's.
-Result<std::optional<Manifest>> FindBackedUpManifest(const NodeContext& node, Catalog& catalog,
-                                                     const BackupSubject& subject,
-                                                     const BackupRecord& record);
+Result<std::optional<Manifest>> FindBackedUpManifest(
+    const NodeContext& node, Catalog& catalog, const BackupSubject& subject,
+    const BackupRecord& record, const StoreContext& context = MakeBackupContext());
 // B7: whether this cluster has started a purge, which may not have reached `backup_store`.
 Result<bool> HasPurgeJob(const NodeContext& node, DatabaseId database_id);
 
