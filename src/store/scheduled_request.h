@@ -125,7 +125,10 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
       }
       const TimePoint retry_time = GetTime() + AddJitter(delay);
       if (retry_time >= plan_.context.deadline || IsAbandoned()) return result;
-      SleepUntil(retry_time);
+      // The token may ask for this request's buffers.
+      Future<std::monostate>().WaitForValue(
+          retry_time, has_undecided_attempt_ ? plan_.context.stop_token : std::stop_token());
+      if (IsAbandoned()) return result;
     }
   }
 

@@ -96,6 +96,28 @@ TEST(ConditionalPutTest, IsRefusedOnlyIfEveryAttemptIs) {
   });
 }
 
+TEST(RetryTest, StopTokenEndsTheDelayBetweenRefusedAttempts) {
+  RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
+    bucket.SetInterceptor([](const InterceptedRequest&, RequestBehavior& behavior) {
+      behavior = {1ms, StoreFault::kInternalError};
+    });
+    for (Duration delay = 2s; delay < 3s; delay += 100ms) {
+      const std::stop_source stop_source;
+      const TimePoint stop_time = GetTime() + delay;
+      TaskGroup tasks;
+      tasks.SpawnTask([&] {
+        SleepUntil(stop_time);
+        stop_source.request_stop();
+      });
+      EXPECT_FALSE(store.PutObject("key", ShareBytes(std::string("value")), {},
+                                   {.deadline = GetTime() + 1min,
+                                    .priority = StorePriority::kFlush,
+                                    .stop_token = stop_source.get_token()}));
+      EXPECT_LT(GetTime() - stop_time, 10ms);
+    }
+  });
+}
+
 TEST(ConditionalPutTest, RefusalCausedByItsOwnHedgeIsDone) {
   RunWithStores(
       [](MemoryStore& bucket, ObjectStore& store) {
