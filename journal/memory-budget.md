@@ -52,7 +52,7 @@ A read, a wake of a sleeping database and a commit to a tail below 256 KiB touch
 
 ## Limits
 
-- Tails below 256 KiB, the index of a tail's changes, and flushed records that an old snapshot keeps are only part of the resident set.
+- The index of a tail's changes is only part of the resident set. So were tails below 256 KiB and flushed records that an old snapshot keeps, until [a later fix](bugs/known-04-unreserved-tails-and-bodies.md).
 - A transfer's reservation is an estimate, and is capped at a quarter of the limit.
 - A flush that stalls in a GET keeps its buffers until that GET times out.
 - Takeovers under pressure are slower, because fewer log chunks stay in memory and those above 90% must flush, one at a time on a small node.

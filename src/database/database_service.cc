@@ -204,8 +204,9 @@ class NodeDatabaseService final : public DatabaseService {
   BackupService backups_{node_, home_stores_, catalog_, primaries_};
   ReplicaManager replicas_{node_, catalog_, std::bind_front(&OwnerControl::SendUsage, &control_)};
   PrimaryExecutor primary_executor_{node_};
-  MemoryController memory_controller_{node_, primaries_, replicas_, primary_executor_};
   QueryRouter router_{node_, catalog_, primaries_, resolver_, replicas_, primary_executor_};
+  MemoryController memory_controller_{node_, primaries_, replicas_, primary_executor_,
+                                      router_.GetReplicaTransactions()};
   JobMonitor job_monitor_{stores_};
   OwnerControl control_{node_,   catalog_,     primaries_, resolver_,   replicas_,
                         router_, revocations_, caches_,    job_monitor_};

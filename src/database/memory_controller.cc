@@ -3,6 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
+#include <ranges>
+#include <set>
 
 #include "base/metrics.h"
 #include "runtime/disk.h"
@@ -23,6 +26,9 @@ constexpr size_t kMaxConcurrentEvictions = 256;
 // A database that holds this fraction of memory_limit, and at least the minimum, is a large holder.
 constexpr size_t kLargeHolderDivisor = 128;
 constexpr size_t kMinLargeHolderBytes = 8 * kMiB;
+// Flushed log records that open transactions keep may take this fraction of memory_limit under
+// pressure.
+constexpr size_t kFlushedRecordsDivisor = 16;
 // Pooled memories of the sandbox that each adjustment frees.
 constexpr size_t kRoutineUnmapCount = 4;
 constexpr size_t kUrgentUnmapCount = 256;
@@ -163,6 +169,7 @@ void MemoryController::AdjustMemoryUse() {
   if (excess_bytes > 0 && cache_capacity_bytes_ == min_cache_bytes) {
     SleepIdleCopies(excess_bytes / DatabaseCopy::kIdleBytes + 1, /*includes_replicas=*/true);
     FlushLargestTails();
+    EvictHoldersOfFlushedRecords();
     CloseLargestReplicas();
   }
   if (refused_bytes > 0) {
@@ -251,6 +258,44 @@ void MemoryController::FlushLargestTails() {
     if (primary->TryStartFlush() && !pages.HasFailedFlush())
       remaining_bytes -= std::min(remaining_bytes, tail_bytes);
   }
+}
+
+void MemoryController::EvictHoldersOfFlushedRecords() {
+  if (!budget_.IsResidentAbove(MemoryBudget::kOptionalTransfer)) return;
+  // Their sizes by database and base LSN.
+  std::map<std::string, std::map<Lsn, size_t>> records;
+  const auto add_records = [&](const auto& binding) {
+    if (const auto [base_lsn, size_bytes] = binding.GetFlushedRecords(); size_bytes > 0)
+      records[binding.GetDatabaseName()][base_lsn] = size_bytes;
+  };
+  executor_.GetBindings().VisitBindings(add_records);
+  replica_transactions_.GetBindings().VisitBindings(add_records);
+  // The size of each is that of the database's records from its base on, so the oldest transaction
+  // of the largest holder comes first.
+  std::vector<std::tuple<size_t, size_t, std::string_view, Lsn>> candidates;
+  size_t total_bytes = 0;
+  for (const auto& [name, sizes] : records) {
+    size_t held_bytes = 0;
+    for (const auto& [base_lsn, size_bytes] : sizes | std::views::reverse)
+      candidates.emplace_back(held_bytes += size_bytes, size_bytes, name, base_lsn);
+    total_bytes += held_bytes;
+  }
+  std::ranges::sort(candidates, std::greater());
+  std::set<std::pair<std::string_view, Lsn>> evicted_records;
+  for (const auto& [held_bytes, size_bytes, name, base_lsn] : candidates) {
+    if (total_bytes <= node_.options.memory_limit_bytes / kFlushedRecordsDivisor) break;
+    spdlog::warn("sessions_evicted database={:?} held_bytes={} released_bytes={}", name, held_bytes,
+                 size_bytes);
+    evicted_records.emplace(name, base_lsn);
+    total_bytes -= size_bytes;
+  }
+  if (evicted_records.empty()) return;
+  const auto should_evict = [&](const auto& binding) {
+    const auto [base_lsn, size_bytes] = binding.GetFlushedRecords();
+    return size_bytes > 0 && evicted_records.contains({binding.GetDatabaseName(), base_lsn});
+  };
+  executor_.GetBindings().EvictBindingsIf(should_evict);
+  replica_transactions_.GetBindings().EvictBindingsIf(should_evict);
 }
 
 void MemoryController::CloseLargestReplicas() {

@@ -3,6 +3,7 @@
 #include "database/primary/primary_executor.h"
 #include "database/primary/primary_manager.h"
 #include "database/replication/replica_manager.h"
+#include "database/replication/replica_transaction_executor.h"
 
 namespace wakedb {
 
@@ -12,8 +13,12 @@ namespace wakedb {
 class MemoryController {
  public:
   MemoryController(const NodeContext& node, PrimaryManager& primaries, ReplicaManager& replicas,
-                   PrimaryExecutor& executor)
-      : node_(node), primaries_(primaries), replicas_(replicas), executor_(executor) {}
+                   PrimaryExecutor& executor, ReplicaTransactionExecutor& replica_transactions)
+      : node_(node),
+        primaries_(primaries),
+        replicas_(replicas),
+        executor_(executor),
+        replica_transactions_(replica_transactions) {}
 
   // Starts fibers that run as long as the process.
   void StartFibers();
@@ -35,6 +40,9 @@ class MemoryController {
   // Starts flushes until the tails that remain are within their pool's share, and those that pay
   // by themselves.
   void FlushLargestTails();
+  // No flush frees the records that an open transaction's snapshot keeps. This ends the idle
+  // transactions that keep the most, until the rest fit in a share of the limit.
+  void EvictHoldersOfFlushedRecords();
   // Only its primary can flush the log tail of a replica, so this closes even those in use.
   void CloseLargestReplicas();
   // Least recently used first.
@@ -45,6 +53,7 @@ class MemoryController {
   PrimaryManager& primaries_;
   ReplicaManager& replicas_;
   PrimaryExecutor& executor_;
+  ReplicaTransactionExecutor& replica_transactions_;
   ResourceLedger& ledger_ = *GetRuntime().GetLedger();
   MemoryBudget& budget_ = GetRuntime().GetMemoryBudget();
   size_t cache_capacity_bytes_ = node_.options.storage.memory_cache_bytes;

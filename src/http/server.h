@@ -85,12 +85,18 @@ class HttpExchange {
   ProgressHandler progress_handler_;
 };
 
+// For the reservation of a body or message. It covers the copies of 16 KiB.
+inline constexpr size_t kExemptRequestBytes = 64 * kKiB;
+
 // Call it while a body or message arrives, so that a client holds only as much as it has sent.
 inline Status ReserveRequestMemory(MemoryReservation& reservation, size_t received_bytes) {
   // The bytes, the parser's buffer, the decoded request and its forwarded copy.
   constexpr size_t kCopyCount = 4;
   RETURN_IF_ERROR(reservation.GrowTo(kCopyCount * received_bytes));
-  // Thousands of connections could each hold a size that is exempt from the reservation.
+  // A slow client would keep the copies of a small body reserved long before they exist, so those
+  // count only against its database.
+  if (kCopyCount * received_bytes <= MemoryReservation::kExemptBytes) reservation.MarkResident();
+  // The ledger admits small holders up to a higher usage, and thousands of them could add up.
   return received_bytes < 16 * kKiB
              ? Status()
              : GetRuntime().GetMemoryBudget().CheckUsage(MemoryBudget::kWake);

@@ -131,7 +131,7 @@ class ServerExchange final : public HttpExchange {
   std::optional<std::string_view> body_;
   // Holds a body that does not fit the reader's buffer.
   std::string large_body_;
-  MemoryReservation body_reservation_;
+  MemoryReservation body_reservation_{kExemptRequestBytes};
 
   bool keep_alive_;
   bool is_writing_interim_response_ = false;

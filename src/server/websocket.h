@@ -95,7 +95,7 @@ class WebSocket {
   bool has_received_binary_ = false;
   // Since the previous message was returned.
   size_t received_bytes_ = 0;
-  MemoryReservation reservation_;
+  MemoryReservation reservation_{kExemptRequestBytes};
   TimePoint last_receive_time_ = GetTime();
   // The last read returned input that had waited in the socket, as under backpressure.
   bool has_old_input_ = false;

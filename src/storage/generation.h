@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <span>
 #include <vector>
 
@@ -18,7 +19,8 @@ struct PageChange {
 };
 
 // A base and the records after it, indexed by page. Records are only added, so their deltas stay
-// valid as long as this object. Its PageHistory guards everything except GetLayers() and GetBase().
+// valid as long as this object. Its PageHistory guards everything except GetLayers(), the base and
+// GetRetiredBytes().
 class Generation {
  public:
   struct TailEntry {
@@ -44,6 +46,10 @@ class Generation {
   std::span<PageChange> GetChanges(PageNumber page_number, Lsn after_lsn, Lsn last_lsn);
 
   Status AppendCommit(PageCommit commit);
+  // Reports that a successor has replaced it.
+  void MarkRetired() { retired_bytes_ = tail_size_.total_bytes; }
+  // The size of its tail once it is retired, and 0 before.
+  size_t GetRetiredBytes() const { return retired_bytes_; }
 
  private:
   void AppendEntry(TailEntry entry);
@@ -51,6 +57,7 @@ class Generation {
   const LayerSet layers_;
   std::vector<TailEntry> tail_;
   TailSize tail_size_;
+  std::atomic<size_t> retired_bytes_ = 0;
   absl::flat_hash_map<PageNumber, std::vector<PageChange>> changes_;
 };
 

@@ -30,6 +30,9 @@ class alignas(64) HistorySnapshot final : public Snapshot {
   bool SubscribeToWakePacks(const std::function<void()>& handle_arrival) const override;
   Status FetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override;
   void PrefetchPages(std::span<const PageNumber> page_numbers, ReadContext& context) const override;
+  FlushedRecords GetFlushedRecords() const override {
+    return {generation_->GetBaseLsn(), generation_->GetRetiredBytes()};
+  }
   void DropPrefetches() const override { generation_->GetLayers().DropPrefetches(); }
   uint64_t GetPrefetchDropCount() const override {
     return generation_->GetLayers().GetPrefetchDropCount();

@@ -262,7 +262,9 @@ class LayeredPageStore final : public PageStore {
     if (base.commit.lsn < previous_head->GetGeneration().GetBaseLsn()) return;
     const LayerSet layers(fetch_queue_, std::move(base));
     const std::shared_ptr<PageHistory>& history = previous_head->GetHistory();
-    RefreshSnapshots(history->AdvanceBase(layers) ? history : CreateHistory(layers));
+    const bool is_continued = history->AdvanceBase(layers);
+    if (!is_continued) history->GetState().generation->MarkRetired();
+    RefreshSnapshots(is_continued ? history : CreateHistory(layers));
     tail_reservation_.ShrinkToTail(tail_size_.total_bytes);
     fetch_queue_->DropPrefetches();
   }

@@ -117,6 +117,7 @@ bool PageHistory::AdvanceBase(const LayerSet& base) {
   }
   RaiseVisibleLsn(commit.lsn);
   std::erase_if(retired_generations_, [](const auto& entry) { return entry.first.expired(); });
+  generation_->MarkRetired();
   retired_generations_.emplace_back(generation_, commit.lsn);
   generation_ = std::make_shared<Generation>(base, *generation_);
   return true;

@@ -77,6 +77,13 @@ struct SnapshotDifference {
   PageNumber common_page_count = 0;
 };
 
+// The log records that only older snapshots keep in memory after a flush.
+struct FlushedRecords {
+  // It is the same for the snapshots of one database that share the records.
+  Lsn base_lsn = 0;
+  size_t size_bytes = 0;
+};
+
 // A database as of one LSN. It stays readable across later commits, flushes and compactions.
 // Thread-safe. Page numbers must be between 1 and the commit's page count.
 class Snapshot {
@@ -118,6 +125,8 @@ class Snapshot {
   virtual void DropPrefetches() const {}
   // When it changes, the pages of earlier PrefetchPages() calls must be requested again.
   virtual uint64_t GetPrefetchDropCount() const { return 0; }
+
+  virtual FlushedRecords GetFlushedRecords() const { return {}; }
 
   // Compares with an older or newer commit. Returns nothing if the records in between are not in
   // memory or list more than `max_page_count` pages. Never suspends.

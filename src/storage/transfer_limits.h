@@ -40,6 +40,11 @@ struct TransferLimits {
 
   MemoryPool primary_tails{{.kind = kRecords, .share_divisor = 8, .displaces_cache = false}};
   MemoryPool replica_tails{{.kind = kRecords, .share_divisor = 16, .displaces_cache = false}};
+  // Tails below `min_reserved_tail_bytes`, so that large ones take no share from them.
+  MemoryPool small_tails{{.kind = kRecords,
+                          .share_divisor = 16,
+                          .share_threshold = kAnyUsage,
+                          .displaces_cache = false}};
 
   // These free the memory of a write set or a log tail, so one of each runs at any usage.
   MemoryPool bulk_commits{{.share_threshold = kAnyUsage, .max_count = 4}};

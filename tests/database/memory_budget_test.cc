@@ -1,3 +1,8 @@
+#include <gtest/gtest-spi.h>
+
+#include <deque>
+
+#include "base/metrics.h"
 #include "sandbox/linear_memory.h"
 #include "storage/manifest.h"
 #include "tests/database/test_cluster.h"
@@ -87,8 +92,9 @@ TEST(MemoryPools, TailIsReservedFromItsCommitUntilItsFlush) {
   RunWithCluster(kOptions, [](TestCluster& cluster) {
     Tenants tenants(cluster, 1);
     const MemoryBudget& budget = GetBudget(cluster, "us-0");
-    ASSERT_OK(tenants.WriteBytes(0, 100 * kKiB));
     EXPECT_EQ(budget.SumReservedBytes(), 0);
+    ASSERT_OK(tenants.WriteBytes(0, 100 * kKiB));
+    EXPECT_NEAR(budget.SumReservedBytes(), 100 * kKiB, 32 * kKiB);
     ASSERT_OK(tenants.WriteBytes(0, 900 * kKiB));
     EXPECT_NEAR(budget.GetPoolTotals().record_bytes, 1000 * kKiB, 32 * kKiB);
     ASSERT_OK(tenants.WriteBytes(0, 5 * kMiB));
@@ -97,11 +103,74 @@ TEST(MemoryPools, TailIsReservedFromItsCommitUntilItsFlush) {
   });
 }
 
+TEST(MemoryPools, SmallTailsOfBusyDatabasesStayWithinTheirShareUnderPressure) {
+  constexpr size_t kCount = 80;
+  RunWithCluster(kOptions, [](TestCluster& cluster) {
+    Tenants tenants(cluster, kCount);
+    const auto& flush_count = RegisterCounter("wakedb_layer_writes_total", "");
+    const MemoryBudget& budget = GetBudget(cluster, "us-0");
+    const double initial_count = flush_count.Value();
+    SetResidentPercent(cluster, "us-0", 80);
+    // Each writes 200 KiB, and is never idle for long enough to be put to sleep.
+    ASSERT_OK(RunConcurrently(kCount, kCount, [&](size_t index) -> Status {
+      for (int round = 0; round < 10; ++round) {
+        RETURN_IF_ERROR(tenants.WriteBytes(index, 20 * kKiB));
+        // The first commit of an empty tail needs no share.
+        EXPECT_LE(budget.GetPoolTotals().record_bytes, 100 * kMiB / 16 + kCount * 32 * kKiB);
+      }
+      return {};
+    }));
+    EXPECT_GE(flush_count.Value() - initial_count, kCount / 2);
+  });
+}
+
+TEST(MemoryPools, PressureEndsOnlyTheTransactionsThatKeepTheMostFlushedRecords) {
+  for (const char* begin_sql : {"BEGIN", "BEGIN CONCURRENT"}) {
+    TestClusterOptions options = kOptions;
+    options.database.idle_transaction_timeout = 1h;
+    RunWithCluster(options, [&](TestCluster& cluster) {
+      constexpr size_t kCount = 4;
+      Tenants tenants(cluster, kCount);
+      const std::string read_sql = "SELECT count(*) FROM blobs";
+      // Small statements keep each connection below the size of a large holder.
+      const auto write_rows = [&](size_t index, int row_count) {
+        for (int row = 0; row < row_count; ++row) ASSERT_OK(tenants.WriteBytes(index, 256 * kKiB));
+      };
+      std::deque<TestCluster::Client> readers;
+      for (size_t index = 0; index < kCount; ++index) {
+        write_rows(index, 1);
+        readers.emplace_back(cluster, "us-0", std::to_string(index));
+        ASSERT_OK(readers.back().ExecuteSql({begin_sql, read_sql}));
+        write_rows(index, index == 0 ? 4 : 15);
+      }
+      // Every tail is flushed by then.
+      SleepFor(2 * options.database.flush_interval);
+      // Its snapshot has no flushed records.
+      TestCluster::Client later_reader(cluster, "us-0", "1");
+      ASSERT_OK(later_reader.ExecuteSql({begin_sql, read_sql}));
+      SetResidentPercent(cluster, "us-0", 75);
+      SleepFor(2s);
+      for (TestCluster::Client& reader : readers) EXPECT_OK(reader.ExecuteSql({read_sql}));
+      EXPECT_OK(later_reader.ExecuteSql({read_sql}));
+      SetResidentPercent(cluster, "us-0", 80);
+      SleepFor(3s);
+      SetResidentPercent(cluster, "us-0", 50);
+      EXPECT_EQ(readers[0].ExecuteSql({read_sql}).value().GetInteger(), 1);
+      EXPECT_OK(later_reader.ExecuteSql({read_sql}));
+      // One of 4 MiB fits in a sixteenth of the limit beside it.
+      size_t expired_count = 0;
+      for (size_t index = 1; index < kCount; ++index)
+        expired_count += readers[index].ExecuteSql({read_sql}).HasError(ErrorCode::kStreamExpired);
+      EXPECT_EQ(expired_count, 2);
+    });
+  }
+}
+
 TEST(MemoryPools, CommitWithoutMemoryFlushesItsOwnTail) {
   for (const bool is_releasing : {false, true}) {
     RunWithCluster(kOptions, [&](TestCluster& cluster) {
       Tenants tenants(cluster, 1);
-      // The controller does not flush such a tail: it is below the size that needs a reservation.
+      // The controller does not flush such a tail: it is in the pool of small ones.
       ASSERT_OK(tenants.WriteBytes(0, 200 * kKiB));
       // Its snapshot keeps the records of the tail after the flush.
       TestCluster::Client client(cluster, "us-0", "0");
@@ -158,6 +227,24 @@ TEST(MemoryPools, FailingUploadsDelayNoFlushOfAnotherDatabase) {
       });
     }
   }
+}
+
+// Expected to fail: the open part of memory-01.
+TEST(MemoryPools, FirstAttemptsOfRefusedUploadsDelayNoFlushOfAnotherDatabase) {
+  constexpr size_t kFailingCount = 5;
+  Duration sleep_duration{};
+  RunWithCluster(kOptions, [&](TestCluster& cluster) {
+    Tenants tenants(cluster, kFailingCount + 1);
+    for (size_t index = 0; index < kFailingCount; ++index)
+      ASSERT_OK(tenants.WriteBytes(index, 2 * kMiB));
+    ASSERT_OK(tenants.WriteBytes(kFailingCount, kMiB));
+    tenants.FailLayerPuts(kFailingCount, RefuseRequest);
+    SetResidentPercent(cluster, "us-0", 93);
+    const TimePoint start_time = GetTime();
+    EXPECT_OK(tenants.SleepDatabase(kFailingCount));
+    sleep_duration = GetTime() - start_time;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(sleep_duration, 1s), "sleep_duration");
 }
 
 TEST(MemoryPools, FlushThatFailedOnceOvertakesThoseThatKeepFailing) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "runtime/runtime.h"
@@ -80,6 +81,28 @@ class BindingTable {
     lock.unlock();
     CloseBindings(std::move(evicted));
     return released_bytes;
+  }
+
+  // Calls `should_evict` for each idle session, under the table's lock, and rolls back those for
+  // which it returns true.
+  template <typename Predicate>
+  void EvictBindingsIf(Predicate should_evict) {
+    std::vector<Binding> evicted;  // Rolled back after the lock is released.
+    std::unique_lock lock(mutex_);
+    for (auto entry = bindings_.begin(); entry != bindings_.end();) {
+      const auto current = entry++;
+      if (should_evict(std::as_const(current->second)))
+        evicted.push_back(std::move(bindings_.extract(current).mapped()));
+    }
+    lock.unlock();
+    CloseBindings(std::move(evicted));
+  }
+
+  // Calls `visit_binding` for each idle session, under the table's lock.
+  template <typename Visitor>
+  void VisitBindings(Visitor visit_binding) {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [id, binding] : bindings_) visit_binding(binding);
   }
 
  private:

@@ -41,6 +41,11 @@ struct SessionBinding {
     if (concurrent) return concurrent->GetMemoryBytes();
     return connection->GetMemoryBytes() + (shadow ? shadow->GetMemoryBytes() : 0);
   }
+  FlushedRecords GetFlushedRecords() const {
+    if (concurrent) return concurrent->GetFlushedRecords();
+    const SnapshotRef pinned = pinned_snapshot.lock();
+    return pinned ? pinned->GetFlushedRecords() : FlushedRecords();
+  }
 
   std::optional<Lsn> GetPinnedLsn() const {
     const SnapshotRef pinned = pinned_snapshot.lock();

@@ -15,6 +15,10 @@ class ReplicaTransactionExecutor {
  public:
   struct Binding {
     bool IsClosed() const { return replica->IsClosedForMemory(); }
+    const std::string& GetDatabaseName() const { return replica->GetName(); }
+    FlushedRecords GetFlushedRecords() const {
+      return transaction ? transaction->GetFlushedRecords() : FlushedRecords();
+    }
 
     std::shared_ptr<Replica> replica;
     std::unique_ptr<ConcurrentTransaction> transaction;

@@ -27,6 +27,8 @@ class QueryRouter {
         replicas_(replicas),
         primary_executor_(primary_executor) {}
 
+  ReplicaTransactionExecutor& GetReplicaTransactions() { return replica_transactions_; }
+
   // On the session's node. Follows redirects, and retries what neither took effect nor may
   // have made a node fail.
   Result<QueryAnswer> RouteQuery(QueryEnvelope& envelope, const QueryRequest& request,

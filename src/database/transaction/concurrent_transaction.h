@@ -60,6 +60,9 @@ class ConcurrentTransaction {
   const std::optional<AbortCause>& GetAbortCause() const { return abort_cause_; }
   Duration GetAge() const { return GetTime() - start_time_; }
   size_t GetMemoryBytes() const { return execution_->GetConnection()->GetMemoryBytes(); }
+  FlushedRecords GetFlushedRecords() const {
+    return execution_ ? execution_->GetFlushedRecords() : FlushedRecords();
+  }
 
  private:
   Result<Outcome> TryExecuteQuery(const ActiveQuery& query, const PrivateTransaction::Call& call,

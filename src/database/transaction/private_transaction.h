@@ -35,6 +35,7 @@ class PrivateTransaction {
   // Rolls back, and returns the connection to the pool. The destructor closes it instead.
   void ReleaseConnection();
 
+  FlushedRecords GetFlushedRecords() const { return snapshot_->GetFlushedRecords(); }
   Lsn GetLsn() const { return snapshot_->GetCommit().lsn; }
   // Null before the first program.
   const Connection* GetConnection() const { return connection_.get(); }

@@ -132,7 +132,7 @@ class ForwardedExchange final : public HttpExchange {
   const HttpRequestHead head_;
   std::string padded_body_;
   ResourceCharge fiber_charge_{Resource::kRequestFibers};
-  MemoryReservation reservation_;
+  MemoryReservation reservation_{kExemptRequestBytes};
   std::optional<std::string> response_;
 };
 
