@@ -80,6 +80,63 @@ A window from 32 KiB of a database's unconfirmed bytes also held its small commi
 With real processes on a busy machine, one run each, the tester's script now recovers 10, 20 and 35 s after the burst for commits of 50 kB, 300 kB and 1 MB. **X6 asks for 10 s,** and a later run with 1 MB had not recovered after 45 s.
 They still upload 1.5, 1.8 and 2.6 times their bytes, because the slots that start before the first late confirmation time out.
 
+## The upload budget
+
+Those rules needed a recent slow slot, which a node with one commit in 5 s does not have. A hedge and a timeout both assume that the upload is lost, and a sender cannot see its progress: the kernel, or the script's proxy, takes 1 MB at once.
+
+| Change | Rule for slots of 32 KiB or more |
+|---|---|
+| Timeout | 1 s, plus 1 s per 32 KiB or twice the last slot's latency, and at most 10 s. It replaces the timeout from recent slots. |
+| Budget | A hedge adds its size to a debt, and each confirmed byte repays a sixth of one, or a whole one if its slot took under 100 ms. A slot is hedged once it has waited 1 s per 128 KiB of debt. It replaces the ban on hedges during congestion. |
+| Pause | Nothing is hedged while the store answers nothing. For 10 s afterwards, a hedge's own size counts as debt. Without that, eight nodes sent 13 MB of hedges into the backlog of a pause. |
+
+In the [simulation of whole nodes](overload-simulation.md), at 40% of the uplink, with five times the load for 3 s. Cells are the commit p99 in ms from 10 s after the burst, for seeds 1 to 3. It is 340 to 820 and 115 to 165 before.
+
+| Eight nodes | Neither | Only the budget | Only the timeout | Both |
+|---|---|---|---|---|
+| 1 MB | No commit | No commit | 6,351; 9,534; 6,760 | 355; 454; 430 |
+| 50 kB | 79 to 95% fail | 5,556; 3,774; 208 | 152; 165; 164 | 135; 136; 196 |
+| Uploaded bytes relative to normal, 1 MB. The burst alone gives 1.4. | 3.9 to 4.9 | 3.8 to 4.1 | 2.3 to 2.4 | 1.5 to 1.7 |
+
+With real processes, one run each, the script of `core-621` had half of its commits fail 45 s after the burst on c6889ed0, and had uploaded 350 MB for 83 MB. Now the p99 is 251 ms from 5 s after it, against 333 before it, with 143 MB for 113 MB.
+From 30 s on, that run's flushes took another 37 MB, and raised the p99 to 1,342 ms. They are no effect of the burst.
+
+On a healthy store, at 10 commits/s, the p99 of 40 kB stays 131 to 140 ms (122 to 142 without the budget). That of 300 kB was 147 to 168 instead of 130 to 149, because some hedges came later.
+These figures precede the faster repayment. It was added when the debt of a burst delayed a hedge 10 s later, and failed `LogRecoveryTest` with a p99 of 772 ms.
+A lost PUT above 2 MiB, which is never hedged, is repeated after 10 s instead of 1.5 to 5 s. When all PUTs suddenly take 3 s (`record-602`), no commit fails, but the p50 of the first 25 s is 11 s instead of 8.2 to 8.5, for a reason that was not found.
+
+### A long overload
+
+Five times the load for 40 s, at 40%, on four nodes, still collapsed with those rules. A queued record is uploaded even if its request has timed out. And each node took the others' queue for its round trip, so its window grew with that queue.
+Cells are the failed commits in percent, for seeds 1 to 3. Each row adds to the one above.
+
+| Change | From 30 s after it: 100 kB | 1 MB |
+|---|---|---|
+| Timeout and budget | 81; 81; 77 | 100; 76; 100 |
+| A large commit waits outside the log while eight windows are queued | 69; 36; 82 | 91; 100; 100 |
+| Those windows are the confirmed bytes, not the floor of 4 MiB | 38; 38; 99 | 100; 100; 100 |
+| A late confirmation counts as congestion | 35; 31; 70 | 87; 100; 71 |
+| For 5 s after a writer's timeout or refusal, that database's large commits are refused without a wait | 0; 0; 0 | 18; 52; 100 |
+| The round trip rises only after two slots of nearly equal latency. From 20 s after it. | 0; 0; 0 | 0; 0; 0 |
+
+The last row's p99 is still 3 to 9 s for 1 MB, so **an overload that long takes over 20 s to end.** On the final rules, one of four seeds with 1 MB still had failures from 30 s after it. Without any measured round trip, the p99 was normal by then, but that is the bug `record-602`.
+"Late" first meant 500 ms, which raised the p50 of 700 kB on a store with PUTs of 2 s from 2.0 to 4.9 s. It now means later than the window's interval.
+A timeout of up to 25 s changed nothing in the last row. A queue of four windows made 8 of 1,875 commits fail in the script of `record-602`.
+
+## Leases beside stalled slots
+
+Heartbeats, lease probes and slots had one priority and one connection pool. By the code, permits are no limit: that priority has 2,048 per direction, and the probe slot keeps F1 possible. The pool was one.
+Six nodes commit 200 times a second, and the store holds back the PUTs of slots for 10 s. Cells are the p99 of cached reads in ms, for seeds 1 and 2.
+
+| Duration of a handshake, ms | One pool | A second pool |
+|---|---|---|
+| 300 | 0; 0 | 0; 0 |
+| 700 | 811; 1,268 | 0; 0 |
+| 1,500 | 2,739; 2,880 | 0; 0 |
+
+Each connection that a probe released went to a waiting slot, whose timeout closed it. No run had a takeover. Heartbeats now always use a second pool, which they keep open, and a probe uses it if the slots' pool has no idle connection.
+Sending every probe there was rejected, because an idle node's first commit would then need a handshake. The cost is one or two connections per node. No rule of the protocol changed.
+
 ## Cost
 
 | `log_benchmark`, `standard`, p50 / p99 ms | Before | After |
@@ -90,7 +147,6 @@ They still upload 1.5, 1.8 and 2.6 times their bytes, because the slots that sta
 
 - Commits of 2 MB on a link of 200 MB/s reach 131 MB/s in their first 2 s, against 147, because the bulk window starts at 4 MiB.
 - A commit of 32 KiB or more can wait for its turn behind other databases' large ones.
-- After slow slots, a PUT of 32 KiB or more that the store drops is repeated up to 10 s later, instead of 1 s.
 - On a store whose PUTs always take over 200 ms, nothing is repeated, and ordinary hedges take that role.
 - In an outage of writes alone, a node now keeps its lease. So it refuses new commits when half of its window has had no confirmation for 6 s, where it relied on the lease's lapse.
 

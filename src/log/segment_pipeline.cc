@@ -21,6 +21,9 @@ constexpr Duration kBulkRateInterval = 500ms;
 constexpr size_t kMinBulkWindowBytes = 4 * kMiB;
 constexpr size_t kMinCongestedBulkWindowBytes = 512 * kKiB;
 constexpr size_t kMaxQueuedWindowCount = 8;
+// A longer round trip needs two slots whose latencies differ by less than this fraction. A queue of
+// other nodes' uploads fluctuates more, and taking it for the round trip would lengthen it.
+constexpr int kSteadyLatencyDivisor = 16;
 
 size_t GetRecordSize(const LogRecord& record) { return sizeof(record) + record.payload.size(); }
 
@@ -70,7 +73,8 @@ bool SegmentPipeline::IsBulkRecord(const AppenderState* appender, size_t size_by
 
 bool SegmentPipeline::IsBulkQueueFull(const AppenderState* appender, size_t payload_bytes) const {
   return IsBulkRecord(appender, sizeof(LogRecord) + payload_bytes) &&
-         queued_bulk_bytes_ >= kMaxQueuedWindowCount * GetBulkWindowBytes();
+         queued_bulk_bytes_ >=
+             kMaxQueuedWindowCount * std::max(kMinCongestedBulkWindowBytes, confirmed_bulk_bytes_);
 }
 
 size_t SegmentPipeline::GetBulkWindowBytes() const {
@@ -189,9 +193,18 @@ void SegmentPipeline::DropOldestRepeatableSlot() {
 
 std::vector<Confirmation> SegmentPipeline::ConfirmSlot(SlotNumber slot, TimePoint now) {
   GetSlot(slot).is_confirmed = true;
-  first_unanswered_slot_ = std::max(first_unanswered_slot_, slot + 1);
   const Duration latency = now - GetSlot(slot).start_time;
-  if (GetSlot(slot).is_round_trip_sample || latency < round_trip_time_) round_trip_time_ = latency;
+  const bool is_steady = std::chrono::abs(latency - std::exchange(last_slot_latency_, latency)) <
+                         latency / kSteadyLatencyDivisor;
+  if ((GetSlot(slot).is_round_trip_sample && is_steady) || latency < round_trip_time_)
+    round_trip_time_ = latency;
+  // While the bulk window is full, no slot starts that could notice the congestion.
+  if (slot >= first_unanswered_slot_ && GetSlot(slot).bulk_byte_count > 0 &&
+      latency > GetBulkRateInterval()) {
+    congestion_end_time_ = now + kCongestionDuration;
+    is_congested_ = true;
+  }
+  first_unanswered_slot_ = std::max(first_unanswered_slot_, slot + 1);
   if (const size_t bulk_byte_count = GetSlot(slot).bulk_byte_count; bulk_byte_count > 0) {
     attempted_bulk_bytes_ -= bulk_byte_count;
     bulk_confirmations_.push_back({now, latency, bulk_byte_count});

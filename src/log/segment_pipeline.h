@@ -168,6 +168,7 @@ class SegmentPipeline {
   size_t confirmed_bulk_bytes_ = 0;
   // The latency of a slot behind few bulk bytes.
   Duration round_trip_time_{};
+  Duration last_slot_latency_{};
   Duration probe_latency_{};
   // Queued or in an unconfirmed slot.
   size_t unconfirmed_bytes_ = 0;

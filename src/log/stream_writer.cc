@@ -341,7 +341,7 @@ class PipelinedWriter final : public StreamWriter,
           (std::min(latency, 4 * options_.batch_interval) - mean_slot_latency_) / kLatencySmoothing;
       last_confirmation_time_ = GetTime();
       last_slot_latency_ = latency;
-      upload_budget_.RecordAnswer(size_bytes, last_confirmation_time_);
+      upload_budget_.RecordConfirmation(size_bytes, latency, last_confirmation_time_);
       confirmations = pipeline_.ConfirmSlot(slot, last_confirmation_time_);
       if (pipeline_.CanStartSlot()) batch_ready_.NotifyAll();
       ExtendLeaseLocked(first_attempt_time, wall_time);
@@ -406,7 +406,7 @@ class PipelinedWriter final : public StreamWriter,
     if (content->kind == SlotKind::kEmpty) {
       if (listing_check && !*listing_check->WaitForValue()) return;
       const std::lock_guard lock(mutex_);
-      upload_budget_.RecordAnswer(/*confirmed_bytes=*/0, GetTime());
+      upload_budget_.RecordAnswer(GetTime());
       pipeline_.SetProbeLatency(GetTime() - start_time, GetTime());
       if (pipeline_.CanStartSlot()) batch_ready_.NotifyAll();
       ExtendLeaseLocked(start_time, wall_time);

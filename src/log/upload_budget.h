@@ -28,13 +28,18 @@ class UploadBudget {
   UploadBudget(Duration max_answer_gap, TimePoint now)
       : max_answer_gap_(max_answer_gap), answer_time_(now) {}
 
-  // The store has answered a slot of `confirmed_bytes`, or a probe.
-  void RecordAnswer(size_t confirmed_bytes, TimePoint now) {
+  // The store has answered a probe.
+  void RecordAnswer(TimePoint now) {
     if (IsPaused(now)) pause_end_time_ = now;
     answer_time_ = now;
+  }
+
+  // A fast slot shows that the link has no queue, so the debt of an overload ends soon after it.
+  void RecordConfirmation(size_t size_bytes, Duration latency, TimePoint now) {
+    RecordAnswer(now);
+    const int64_t divisor = latency < kMaxFastLatency ? 1 : kConfirmedBytesPerHedgedByte;
     debt_bytes_ =
-        std::max(debt_bytes_ - static_cast<int64_t>(confirmed_bytes) / kConfirmedBytesPerHedgedByte,
-                 -kMaxCreditBytes);
+        std::max(debt_bytes_ - static_cast<int64_t>(size_bytes) / divisor, -kMaxCreditBytes);
   }
 
   // The higher the debt, the longer the slot must have waited while the store answered other
@@ -54,6 +59,7 @@ class UploadBudget {
   static constexpr int64_t kConfirmedBytesPerHedgedByte = 6;
   static constexpr int64_t kMaxCreditBytes = 128 * kKiB;
   static constexpr double kDebtBytesPerSecondOfAge = 128 * kKiB;
+  static constexpr Duration kMaxFastLatency = 100ms;
   static constexpr Duration kBacklogDuration = 10s;
 
   bool IsPaused(TimePoint now) const { return now - answer_time_ > max_answer_gap_; }

@@ -352,7 +352,7 @@ TEST(LogCongestionTest, BacklogOfLargeRecordsRefusesOnlyLargeOnes) {
           ASSERT_OK(database.appender->AppendRecord(MakeRecord(database.id, 1, kMiB)));
           SleepFor(10ms);
         }
-        EXPECT_LE(count, 36);
+        EXPECT_EQ(count, 8);
         EXPECT_ERROR(log.writer->WaitForCapacity(GetTime() + 1s, nullptr, kMiB),
                      ErrorCode::kOverloaded);
         EXPECT_OK(log.writer->WaitForCapacity(GetTime(), nullptr, kKiB));

@@ -1,10 +1,13 @@
 #include "database/primary/commit_pipeline.h"
 
+#include "log/segment_pipeline.h"
+
 namespace wakedb {
 namespace {
 
 // Unconfirmed commits keep whole page images in memory, which the log tail's size does not count.
 constexpr Lsn kMaxUnconfirmedCommitCount = 8192;
+constexpr Duration kOverloadDuration = 5s;
 
 std::unexpected<Error> MakeFencedError() {
   return MakeError(ErrorCode::kFenced, "this node no longer owns the database");
@@ -82,6 +85,7 @@ Status CommitPipeline::AcquireWriteLock(TimePoint deadline, const std::stop_toke
   if (write_lock_.GetWaiterCount() > 0) RETURN_IF_ERROR(charge.GrowTo(1));
   if (!write_lock_.AcquirePermit(deadline, stop_token)) {
     RETURN_IF_ERROR(CheckNotCancelled(stop_token));
+    overload_end_time_ = GetTime() + kOverloadDuration;
     return MakeError(ErrorCode::kOverloaded, "timed out waiting for the database's write lock");
   }
   std::unique_lock lock(mutex_);
@@ -115,13 +119,23 @@ Status CommitPipeline::WaitForClaimLocked(std::unique_lock<std::mutex>& lock,
   return MakeError(ErrorCode::kUnavailable, "timed out waiting for the claim of the database");
 }
 
+// Once writers time out, waiting only keeps a backlog that outlasts the overload.
+Status CommitPipeline::WaitForLogCapacity(const LogAppender* appender, size_t payload_bytes,
+                                          TimePoint deadline) {
+  if (payload_bytes >= kMinBulkRecordBytes && GetTime() < overload_end_time_.load())
+    deadline = GetTime();
+  Status status = stream_.WaitForCapacity(deadline, appender, payload_bytes);
+  if (status.HasError(ErrorCode::kOverloaded)) overload_end_time_ = GetTime() + kOverloadDuration;
+  return status;
+}
+
 Status CommitPipeline::AppendPageCommit(PageCommit commit, const CommitClock& clock,
                                         TimePoint deadline) {
   std::unique_lock lock(mutex_);
   // Once it is set, it lives as long as this object.
   const LogAppender* const appender = appender_.get();
   lock.unlock();
-  RETURN_IF_ERROR(stream_.WaitForCapacity(deadline, appender, commit.record->payload.size()));
+  RETURN_IF_ERROR(WaitForLogCapacity(appender, commit.record->payload.size(), deadline));
   RecordRef record = commit.record;
   lock.lock();
   const bool has_capacity = writer_unblocked_.WaitUntil(lock, deadline, [&] {

@@ -72,6 +72,7 @@ class CommitPipeline {
 
  private:
   bool FitsInTail(const PageCommit& commit) const;
+  Status WaitForLogCapacity(const LogAppender* appender, size_t payload_bytes, TimePoint deadline);
   // Waits until `record` can join the claim or the log, or commits are rejected.
   Status WaitForClaimLocked(std::unique_lock<std::mutex>& lock, const LogRecord& record,
                             TimePoint deadline);
@@ -86,6 +87,8 @@ class CommitPipeline {
   // Raised just before and just after the pages are published.
   std::atomic<Lsn> shown_lsn_;
   std::atomic<Lsn> confirmed_lsn_;
+  // Until then a large commit does not wait for the log's capacity.
+  std::atomic<TimePoint> overload_end_time_ = TimePoint::min();
 
   std::mutex mutex_;
   std::shared_ptr<LogAppender> appender_;
