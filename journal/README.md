@@ -185,6 +185,7 @@ Each entry records one design decision: the problem, the options that were tried
 ## Testing and reviews
 
 - [The cluster simulation](simulation.md)
+- [Overload in the simulation](overload-simulation.md)
 - [Drivers in the simulation](driver-simulation.md)
 - [Model checking the protocol as built](model-checking.md)
 - [History checker](history-checker.md)

@@ -122,12 +122,14 @@ Status TestCluster::InitializeNode(const std::string& node_id, Node& node) {
     }
     if (region != info.region) peer_options.simulated_round_trips[region] = round_trip;
     if (options_.shares_bucket && region != options_.regions.front()) continue;
+    const bool is_remote = region != info.region && !options_.shares_bucket;
     std::shared_ptr<ObjectStore> store = bucket;
+    if (options_.connect_to_bucket) store = options_.connect_to_bucket(region, bucket, is_remote);
     if (region != info.region) store = CreateDelayedStore(store, round_trip);
     if (options_.wrap_store) store = options_.wrap_store(node_id, store);
     StoreSchedulerOptions scheduler_options = options_.store_scheduler;
     scheduler_options.bucket_name = "bucket-" + region;
-    scheduler_options.is_remote = region != info.region && !options_.shares_bucket;
+    scheduler_options.is_remote = is_remote;
     node.stores.stores_by_region[region] = CreateScheduledStore(store, scheduler_options);
   }
   node.stores.default_store = node.stores.stores_by_region.at(options_.regions.front());

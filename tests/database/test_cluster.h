@@ -51,6 +51,10 @@ struct TestClusterOptions {
     return FormatLevel::kNewest;
   };
 
+  // If set, it returns the client through which a starting node reaches the bucket of `region`.
+  std::function<std::shared_ptr<ObjectStore>(const std::string& region,
+                                             const std::shared_ptr<MemoryStore>&, bool is_remote)>
+      connect_to_bucket;
   // Optional decorators, called in the node's process each time it starts.
   std::function<std::shared_ptr<ObjectStore>(const std::string& node_id,
                                              std::shared_ptr<ObjectStore>)>

@@ -30,7 +30,9 @@ function(add_transaction_bug name violation file original replacement)
   add_workload_bug(3 ${name} "${violation}" ${file} "${original}" "${replacement}")
 endfunction()
 
-add_wakedb_test(simulation wakedb_simulator)
+add_wakedb_test(simulation wakedb_simulator wakedb_localstore)
+target_sources(simulation_test PRIVATE overload/limited_store_server.cc
+  overload/overload_scenario.cc ../store/link_limited_store.cc)
 add_test(NAME simulation.Seeds COMMAND simulate --seed-count 300 --jobs 2)
 # Two processes have different addresses and hash seeds.
 add_test(NAME simulation.SeedsReplayInAnotherProcess COMMAND bash -ec

@@ -46,6 +46,7 @@ class LinkLimitedStore final : public ForwardingStore {
   bool TransferMessage(size_t body_bytes, const StoreContext& context) {
     const TimePoint deadline = context.deadline;
     for (size_t remaining = kHeaderBytes + body_bytes; remaining > 0 && GetTime() < deadline;) {
+      if (options_.obeys_stop_token && context.stop_token.stop_requested()) return false;
       const size_t size = options_.is_fair ? std::min(remaining, kPacketBytes) : remaining;
       const bool is_first_packet = remaining == kHeaderBytes + body_bytes;
       remaining -= size;

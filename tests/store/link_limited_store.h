@@ -15,6 +15,8 @@ struct LinkOptions {
   bool reports_body_start = false;
   // Whether the link carries the requests instead of the responses.
   bool is_uplink = false;
+  // Whether StoreContext::stop_token ends a transfer, like the reset of its connection.
+  bool obeys_stop_token = false;
 };
 
 // Sends the responses to GETs and PUTs through a link of limited bandwidth. A FIFO link also

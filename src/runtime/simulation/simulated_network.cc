@@ -183,6 +183,9 @@ Result<std::unique_ptr<Socket>> HostNetwork::Connect(const Address& address, Tim
   const Address target{is_loopback ? process_.host : address.host, address.port};
   const std::shared_ptr<Endpoint> client = CreateEndpoint(target.host);
   auto socket = std::make_unique<SimulatedSocket>(client);
+  if (const auto entry = topology_.connect_delays.find(target.host);
+      entry != topology_.connect_delays.end())
+    SleepUntil(std::min(GetTime() + entry->second(), deadline));
   client->link.SendPacket([this, target, client] { DeliverConnectionRequest(target, client); });
   if (!WaitUntil(client->writer, deadline,
                  [&] { return client->peer_state != State::kConnecting; })) {

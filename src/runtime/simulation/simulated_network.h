@@ -42,6 +42,8 @@ struct Topology {
   Scheduler& scheduler;
   std::map<std::pair<std::string, std::string>, Link> links;
   std::map<Address, std::weak_ptr<ListeningPort>> listening_ports;
+  // By destination host.
+  std::map<std::string, std::function<Duration()>> connect_delays;
 };
 
 // The sockets of one process. Its listeners bind to its own host, whichever host they name.

@@ -202,6 +202,9 @@ class Simulator final : public Simulation {
                         uint64_t bytes_per_second) override {
     topology_.GetLink(source_host, destination_host).SetBandwidth(bytes_per_second);
   }
+  void SetConnectDelay(const std::string& host, std::function<Duration()> get_delay) override {
+    topology_.connect_delays[host] = std::move(get_delay);
+  }
   uint64_t GetTraceHash() const override { return scheduler_.GetTraceHash(); }
   size_t GetFiberCount() const override { return scheduler_.GetFiberCount(); }
 

@@ -49,6 +49,9 @@ class Simulation {
   // Limits the rate of all connections from `source_host` to `destination_host` together.
   virtual void SetLinkBandwidth(const std::string& source_host, const std::string& destination_host,
                                 uint64_t bytes_per_second) = 0;
+  // Each later connect to `host` calls `get_delay`, which must not suspend, and takes that much
+  // longer. The delay stands for a TLS handshake.
+  virtual void SetConnectDelay(const std::string& host, std::function<Duration()> get_delay) = 0;
 
   // Returns a hash of every scheduling decision so far, to check that a seed replays.
   virtual uint64_t GetTraceHash() const = 0;

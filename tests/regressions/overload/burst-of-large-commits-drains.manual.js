@@ -12,6 +12,8 @@ const COMMIT_BYTES = Number(process.env.COMMIT_BYTES ?? 1000000);
 const UPLINK_BYTES_PER_SECOND = Number(process.env.UPLINK_BYTES_PER_SECOND ?? 5e6);
 const LOAD_FRACTION = Number(process.env.LOAD_FRACTION ?? 0.3);
 const WRITES_PER_SECOND = (LOAD_FRACTION * UPLINK_BYTES_PER_SECOND) / COMMIT_BYTES;
+const BURST_SECONDS = Number(process.env.BURST_SECONDS ?? 3);
+const AFTER_WINDOW_COUNT = Number(process.env.AFTER_WINDOW_COUNT ?? 9);
 const WINDOW_SECONDS = 5;
 
 const flags = process.env.FLUSHES
@@ -71,10 +73,10 @@ if (!IS_CONTROL && process.env.TRIGGER === "stall") {
   link.setLimits({ upload: UPLINK_BYTES_PER_SECOND });
 } else if (!IS_CONTROL) {
   writes.ratePerSecond = 5 * WRITES_PER_SECOND;
-  await sleep(3000);
+  await sleep(BURST_SECONDS * 1000);
   writes.ratePerSecond = WRITES_PER_SECOND;
 }
-const lastWindows = (await measureWindows("after", 9)).slice(-3);
+const lastWindows = (await measureWindows("after", AFTER_WINDOW_COUNT)).slice(-3);
 
 const metrics = await Promise.all(nodes.map(({ url }) => sendRequest(`${url}/metrics`)));
 const sumMetric = (prefix) =>
