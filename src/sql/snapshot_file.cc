@@ -173,6 +173,7 @@ Result<PageRef> SnapshotFile::LoadPage(PageNumber page_number) {
 
 Result<PageRef> SnapshotFile::LoadPageOrStop(PageNumber page_number) {
   ReadContext expired_context{TimePoint(), context_->read_context.priority};
+  expired_context.page_read_count = context_->read_context.page_read_count;
   Result<PageRef> page = snapshot_->ReadPage(page_number, expired_context);
   context_->read_context.request_count += expired_context.request_count;
   if (page && expired_context.disk_wait_time > 0s && runahead_ != nullptr) {

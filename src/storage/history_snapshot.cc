@@ -3,6 +3,12 @@
 #include "storage/pack/wake_packs.h"
 
 namespace wakedb {
+namespace {
+
+// A repeated scan may take longer than a reloadable page stays in the cache.
+constexpr uint64_t kMaxReloadableReadCount = 1024;
+
+}  // namespace
 
 std::optional<PageOutline> HistorySnapshot::FindPageOutline(PageNumber page_number) const {
   WakePacks* const packs = generation_->GetLayers().GetPacks();
@@ -26,15 +32,20 @@ Result<PageRef> HistorySnapshot::ReadPage(PageNumber page_number, ReadContext& c
 
   const auto generation = history_->SelectGeneration(generation_, commit_.lsn);
   PageReconstruction plan = history_->PlanReconstruction(*generation, page_number, commit_.lsn);
+  CacheRetention retention =
+      context.will_read_again ? CacheRetention::kUnread : CacheRetention::kNormal;
   if (!plan.start_image) {
     ASSIGN_OR_RETURN(DecodedPage page, generation->GetLayers().ReadPage(page_number, context));
     if (page.is_scanned && plan.deltas.empty()) return std::move(page.image);
     plan.start_image = std::move(page.image);
+    if (!context.will_read_again && plan.deltas.empty() &&
+        context.page_read_count <= kMaxReloadableReadCount &&
+        generation->GetLayers().IsOnLocalDisk()) {
+      retention = CacheRetention::kReloadable;
+    }
   }
   ASSIGN_OR_RETURN(PageRef image, history_->ReconstructPage(plan));
-  history_->MaterializePage(
-      page_number, commit_.lsn, image,
-      context.will_read_again ? CacheRetention::kUnread : CacheRetention::kNormal);
+  history_->MaterializePage(page_number, commit_.lsn, image, retention);
   return image;
 }
 

@@ -30,8 +30,9 @@ constexpr uint32_t kValuePrefetchDistance = 2;
 constexpr size_t kPrefetchedValueBytes = 4096;
 constexpr size_t kMaxTransientBytesPerShard = 4 * kMiB;
 constexpr size_t kMaxClosedBytesPerShard = 16 * kMiB;
+constexpr size_t kMinReloadableLimitBytesPerShard = 16 * kMiB;
 
-enum Segment : uint8_t { kProbation, kProtected, kTransient, kSegmentCount };
+enum Segment : uint8_t { kProbation, kProtected, kTransient, kReloadable, kSegmentCount };
 
 using ShardHook = intrusive::list_base_hook<intrusive::tag<struct ShardTag>>;
 using TenantHook = intrusive::list_base_hook<intrusive::tag<struct TenantTag>>;
@@ -180,6 +181,7 @@ class alignas(64) MemoryCache::Shard {
     entry->key = key;
     if (retention == CacheRetention::kUnread) slot.reuse_count = -1;
     if (retention == CacheRetention::kTransient) entry->segment = kTransient;
+    if (retention == CacheRetention::kReloadable) entry->segment = kReloadable;
     entry->size_bytes = size_bytes + kEntryOverheadBytes;
     entry->tenant = tenant.get();
     LinkEntry(*entry);
@@ -220,9 +222,11 @@ class alignas(64) MemoryCache::Shard {
     return GetSizeBytes();
   }
 
-  bool HasFreeCapacity(size_t size_bytes) {
+  bool HasRoomForInteriorPages(size_t size_bytes) {
     const std::shared_lock lock(mutex_);
-    return GetSizeBytes() - closed_bytes_ + size_bytes + kEntryOverheadBytes <= capacity_bytes_;
+    size_bytes += kEntryOverheadBytes;
+    return GetSizeBytes() - closed_bytes_ + size_bytes <= capacity_bytes_ &&
+           interior_page_bytes_ + size_bytes <= capacity_bytes_ / 4;
   }
 
   // Returns false if it stopped early, to bound the time for which it holds the lock.
@@ -239,7 +243,7 @@ class alignas(64) MemoryCache::Shard {
     std::vector<CacheKey> keys;
     const auto slot = tenants_.find(database_id);
     if (slot == tenants_.end()) return keys;
-    for (const Segment segment : {kProtected, kProbation, kTransient}) {
+    for (const Segment segment : {kProtected, kProbation, kReloadable, kTransient}) {
       for (const Entry& entry : slot->second->queues[segment].entries) {
         if (keys.size() == max_count) return keys;
         keys.push_back(entry.key);
@@ -292,7 +296,7 @@ class alignas(64) MemoryCache::Shard {
 
   static size_t SumQueueBytes(const auto& queues) {
     return queues[kProbation].size_bytes + queues[kProtected].size_bytes +
-           queues[kTransient].size_bytes;
+           queues[kTransient].size_bytes + queues[kReloadable].size_bytes;
   }
 
   static size_t GetProbationBytes(const Tenant* tenant) {
@@ -311,12 +315,14 @@ class alignas(64) MemoryCache::Shard {
     queues_[entry.segment].AppendEntry(entry);
     entry.tenant->queues[entry.segment].AppendEntry(entry);
     if (entry.tenant->IsClosed()) closed_bytes_ += entry.size_bytes;
+    if (entry.key.kind == CacheKind::kInteriorPages) interior_page_bytes_ += entry.size_bytes;
   }
 
   void UnlinkEntry(Entry& entry) {
     queues_[entry.segment].RemoveEntry(entry);
     entry.tenant->queues[entry.segment].RemoveEntry(entry);
     if (entry.tenant->IsClosed()) closed_bytes_ -= entry.size_bytes;
+    if (entry.key.kind == CacheKind::kInteriorPages) interior_page_bytes_ -= entry.size_bytes;
   }
 
   void DestroyEntry(Entry& entry) {
@@ -339,6 +345,12 @@ class alignas(64) MemoryCache::Shard {
   // it to the operating system.
   void EvictBeforeGrowing(size_t previous_size_bytes) {
     while (HasExcessTransientEntries()) DestroyEntry(queues_[kTransient].entries.front());
+    const size_t max_reloadable_bytes =
+        std::max(kMinReloadableLimitBytesPerShard, capacity_bytes_ / 8);
+    while (queues_[kReloadable].size_bytes > max_reloadable_bytes) {
+      Entry& entry = queues_[kReloadable].entries.front();
+      if (!TryPromoteEntry(entry)) DestroyEntry(entry);
+    }
     while (closed_bytes_ > kMaxClosedBytesPerShard && GetSizeBytes() > previous_size_bytes) {
       auto* const queue =
           std::ranges::find_if(closed_tenants_.front().queues, &Queue<TenantHook>::size_bytes);
@@ -354,7 +366,9 @@ class alignas(64) MemoryCache::Shard {
     if (GetProbationBytes(largest_tenant_) > capacity_bytes_ / 8) {
       return largest_tenant_->queues[kProbation].entries.front();
     }
-    return queues_[kProbation].entries.front();
+    const bool has_more_reloadable =
+        queues_[kReloadable].size_bytes > queues_[kProbation].size_bytes;
+    return queues_[has_more_reloadable ? kReloadable : kProbation].entries.front();
   }
 
   void UpdateLargestTenant(const CacheKey& key) {
@@ -365,17 +379,21 @@ class alignas(64) MemoryCache::Shard {
     if (GetProbationBytes(tenant) > GetProbationBytes(largest_tenant_)) largest_tenant_ = tenant;
   }
 
+  // Returns false unless the entry has been reused since it joined its queue.
+  bool TryPromoteEntry(Entry& entry) {
+    if (std::exchange(FindSlot(entry.key)->second.reuse_count, 0) <= 0) return false;
+    UnlinkEntry(entry);
+    entry.segment = kProtected;
+    LinkEntry(entry);
+    return true;
+  }
+
   void EvictOrPromoteEntry(Entry& entry) {
     static auto& eviction_count =
         RegisterCounter("wakedb_memory_cache_evictions_total", "Entries evicted from the cache.");
-    if (std::exchange(entries_.find(entry.key)->second.reuse_count, 0) > 0) {
-      UnlinkEntry(entry);
-      entry.segment = kProtected;
-      LinkEntry(entry);
-    } else {
-      DestroyEntry(entry);
-      eviction_count.Increment();
-    }
+    if (TryPromoteEntry(entry)) return;
+    DestroyEntry(entry);
+    eviction_count.Increment();
   }
 
   SpinningSharedMutex mutex_;
@@ -385,6 +403,7 @@ class alignas(64) MemoryCache::Shard {
   // In the order in which they were closed.
   intrusive::list<Tenant, intrusive::constant_time_size<false>> closed_tenants_;
   size_t closed_bytes_ = 0;
+  size_t interior_page_bytes_ = 0;
   // By probation bytes, as of each tenant's last insertion.
   Tenant* largest_tenant_ = nullptr;
   size_t capacity_bytes_;
@@ -446,8 +465,8 @@ void MemoryCache::InsertEntry(const CacheKey& key, CacheValue value, size_t size
   GetShard(key).InsertEntry(key, std::move(value), size_bytes, retention);
 }
 
-bool MemoryCache::HasFreeCapacity(const CacheKey& key, size_t size_bytes) {
-  return GetShard(key).HasFreeCapacity(size_bytes);
+bool MemoryCache::HasRoomForInteriorPages(const CacheKey& key, size_t size_bytes) {
+  return GetShard(key).HasRoomForInteriorPages(size_bytes);
 }
 
 CacheValue MemoryCache::EraseEntry(const CacheKey& key) { return GetShard(key).EraseEntry(key); }

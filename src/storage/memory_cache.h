@@ -24,15 +24,11 @@ struct CacheKey {
   CacheKind kind = CacheKind::kPage;
 
   auto operator<=>(const CacheKey&) const = default;
-
-  template <typename State>
-  friend State AbslHashValue(State state, const CacheKey& key) {
-    return State::combine(std::move(state), key.database_id.low, key.object_id, key.position);
-  }
 };
 
-// kUnread is like kNormal, but the first FindEntry() does not count as a reuse.
-enum class CacheRetention : uint8_t { kNormal, kTransient, kUnread };
+// kUnread is like kNormal, but the first FindEntry() does not count as a reuse. kReloadable is for
+// an entry that the local disk has too. It becomes normal if it is reused soon.
+enum class CacheRetention : uint8_t { kNormal, kTransient, kUnread, kReloadable };
 
 struct CacheValue {
   // Null on a miss.
@@ -47,8 +43,9 @@ struct CacheValue {
 // returns it before it reaches the front. A database with a large share of the probation queue
 // loses its own entries first, so its scan evicts neither the hot nor the new entries of others.
 //
-// The first use of memory costs more than decoding a block, so two kinds of entries are evicted
-// before the cache is full (journal/page-cache.md): transient ones beyond 256 MiB or an eighth of
+// The first use of memory costs more than decoding a block, so three kinds of entries are evicted
+// before the cache is full (journal/page-cache.md, journal/region-capacity.md): transient ones
+// beyond 256 MiB or an eighth of the capacity, reloadable ones beyond both 1 GiB and an eighth of
 // the capacity, and the entries of closed databases beyond 1 GiB.
 class MemoryCache {
  public:
@@ -65,8 +62,9 @@ class MemoryCache {
   // Replaces the value of an existing key, whose size must be the same.
   void InsertEntry(const CacheKey& key, CacheValue value, size_t size_bytes,
                    CacheRetention retention = CacheRetention::kNormal);
-  // Whether the open databases leave room for such an entry.
-  bool HasFreeCapacity(const CacheKey& key, size_t size_bytes);
+  // Whether the open databases leave room for such an entry of kInteriorPages. Those entries take
+  // at most a quarter of the capacity.
+  bool HasRoomForInteriorPages(const CacheKey& key, size_t size_bytes);
   // Returns the value that the key had.
   CacheValue EraseEntry(const CacheKey& key);
 

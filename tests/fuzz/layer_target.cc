@@ -53,7 +53,7 @@ std::string BuildPage(PageNumber page_number) {
 void ExerciseInteriorPages(const LayerBuilder::EncodedLayer& layer, LayerInfo info) {
   info.inline_index = layer.index;
   const StoredSnapshot snapshot{
-      .page_size = kPageSize, .commit = {.page_count = kPageCount * 64}, .layers = {info}};
+      .page_size = kPageSize, .commit = {.page_count = kPageCount * 128}, .layers = {info}};
   InteriorPageExtractor extractor(snapshot, [&](const LayerInfo&, ByteRange range) {
     return std::string(SliceBytes(layer.bytes, range));
   });

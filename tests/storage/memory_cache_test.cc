@@ -80,6 +80,50 @@ TEST_F(MemoryCacheTest, LimitsTransientEntriesToAnEighthOfTheCapacity) {
   EXPECT_EQ(CountPages(1), 500);
 }
 
+TEST_F(MemoryCacheTest, FullCacheEvictsReloadableEntriesThatWereNotReused) {
+  const auto make_key = [](uint32_t position) {
+    return CacheKey{.database_id = {0, 1}, .position = position};
+  };
+  for (uint32_t position = 0; position < 5 * kCapacityEntries; ++position) {
+    cache_.InsertEntry(make_key(position), {std::make_shared<int>()}, kEntryBytes,
+                       CacheRetention::kReloadable);
+    if (position == 0) cache_.FindEntry(make_key(0));
+  }
+  EXPECT_LE(CountPages(1), kCapacityEntries);
+  EXPECT_GE(CountPages(1), kCapacityEntries * 9 / 10);
+  EXPECT_TRUE(cache_.PeekEntry(make_key(0)).data);
+  EXPECT_FALSE(cache_.PeekEntry(make_key(1)).data);
+}
+
+TEST(LargeMemoryCacheTest, LimitsReloadableEntriesToAnEighthOfTheCapacityUntilTheirReuse) {
+  constexpr size_t kEntryBytes = 256 * kKiB;
+  constexpr uint32_t kReusedCount = 1000;
+  MemoryCache cache(16 * kGiB);
+  const auto make_key = [](uint32_t position) {
+    return CacheKey{.database_id = {0, 1}, .position = position};
+  };
+  for (uint32_t position = 0; position < 8 * kGiB / kEntryBytes; ++position) {
+    cache.InsertEntry(make_key(position), {std::make_shared<int>()}, kEntryBytes,
+                      CacheRetention::kReloadable);
+    if (position < kReusedCount) cache.FindEntry(make_key(position));
+  }
+  EXPECT_GT(cache.GetSizeBytes(), 2 * kGiB);
+  EXPECT_LT(cache.GetSizeBytes(), 2 * kGiB + kReusedCount * (kEntryBytes + kKiB));
+  for (uint32_t position = 0; position < kReusedCount; ++position)
+    ASSERT_TRUE(cache.PeekEntry(make_key(position)).data);
+  EXPECT_FALSE(cache.PeekEntry(make_key(kReusedCount)).data);
+}
+
+TEST_F(MemoryCacheTest, InteriorPagesGetAQuarterOfTheCapacity) {
+  CacheKey key{.database_id = {0, 1}, .kind = CacheKind::kInteriorPages};
+  for (; cache_.HasRoomForInteriorPages(key, kEntryBytes); ++key.object_id)
+    cache_.InsertEntry(key, {std::make_shared<int>()}, kEntryBytes);
+  EXPECT_LE(key.object_id, kCapacityEntries / 4);
+  EXPECT_GE(key.object_id, kCapacityEntries / 5);
+  cache_.EraseDatabase(key.database_id);
+  EXPECT_TRUE(cache_.HasRoomForInteriorPages(key, kEntryBytes));
+}
+
 TEST(LargeMemoryCacheTest, ReusesTheMemoryOfClosedDatabasesBeforeGrowing) {
   constexpr uint32_t kEntryCount = 256;
   MemoryCache cache(64 * kGiB);

@@ -414,6 +414,7 @@ Result<PageRef> Runahead::ReadPage(PageNumber page_number, const Snapshot& snaps
   if (skips_pass) context.serial_miss_count = kThrashingReadAheadMissCount;
   probe_context.is_cache_thrashing = context.is_cache_thrashing = is_thrashing && !skips_pass;
   probe_context.serial_miss_count = context.serial_miss_count;
+  probe_context.page_read_count = context.page_read_count;
   Result<PageRef> page = snapshot.ReadPage(page_number, probe_context);
   context.request_count += probe_context.request_count;
   if (!page.HasError(ErrorCode::kTimeout)) {

@@ -9,8 +9,8 @@
 namespace wakedb {
 namespace {
 
-// At most one in this many pages is selected. Trees with short keys have under half as many.
-constexpr size_t kPagesPerSelectedPage = 64;
+// At most one in this many pages is selected. Trees with short keys have fewer interior pages.
+constexpr size_t kPagesPerSelectedPage = 128;
 constexpr size_t kMaxSelectedPageCount = 65536;
 constexpr size_t kMaxSchemaPageCount = 1024;
 constexpr size_t kMaxTreeCount = 4096;

@@ -71,7 +71,7 @@ class LayerCache {
         cache_->FindEntry(MakeInteriorPagesKey(fingerprint)).data);
   }
   bool HasRoomForInteriorPages(uint64_t fingerprint, size_t size_bytes) const {
-    return cache_->HasFreeCapacity(MakeInteriorPagesKey(fingerprint), size_bytes);
+    return cache_->HasRoomForInteriorPages(MakeInteriorPagesKey(fingerprint), size_bytes);
   }
   void InsertInteriorPages(uint64_t fingerprint, InteriorPages pages) const {
     const size_t size_bytes = pages.GetMemoryBytes();

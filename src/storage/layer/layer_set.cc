@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "storage/cache/cached_database.h"
 #include "storage/layer/block_format.h"
 #include "storage/layer/read_ahead.h"
 #include "storage/layer/tree_prefetch.h"
@@ -11,6 +12,11 @@
 #include "storage/pack/wake_packs.h"
 
 namespace wakedb {
+
+bool LayerSet::IsOnLocalDisk() const {
+  const CachedDatabase* const disk = state_->queue->GetReader().GetDisk();
+  return disk != nullptr && disk->IsLocal();
+}
 
 const PackedPage* LayerSet::FindCurrentPage(const PackDirectory& directory,
                                             PageNumber page_number) const {

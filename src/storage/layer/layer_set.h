@@ -21,6 +21,9 @@ class LayerSet {
   // May be null.
   WakePacks* GetPacks() const { return state_->queue->GetReader().GetPacks(); }
 
+  // See CachedDatabase::IsLocal().
+  bool IsOnLocalDisk() const;
+
   // These are as in Snapshot.
   Result<DecodedPage> ReadPage(PageNumber page_number, ReadContext& context) const;
   PageRef FindCachedPage(PageNumber page_number) const;
