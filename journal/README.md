@@ -153,6 +153,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [The warm read path](warm-path.md)
 - [The CPU time of a read at the peak](peak-reads.md)
 - [What each kind of read costs, code layout and huge pages](read-accounting.md)
+- [One region on 16 cores: what its disk reads are, and interior pages](region-capacity.md)
 - [The stall of warm reads on one thread](read-stall.md)
 - [Page faults and the allocator](allocator.md)
 - [Admission control](admission-control.md)
