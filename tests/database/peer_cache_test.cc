@@ -357,6 +357,36 @@ TEST(PeerCache, OtherRegionsAreNotAsked) {
   });
 }
 
+TEST(CachePolicy, AlwaysAppliesToEachOfManyForksWhileTheBucketIsSlow) {
+  RunWithCluster(MakeOptions(/*replicates=*/false), [](TestCluster& cluster) {
+    constexpr size_t kForkCount = 300;
+    CachedItems items(cluster);
+    items.Sleep("us-0");
+    cluster.GetBucket("us").SetInterceptor(
+        [](const InterceptedRequest&, RequestBehavior& behavior) {
+          behavior.first_byte_delay = 600ms;
+        });
+    ASSERT_OK(RunConcurrently(kForkCount, kForkCount, [&](size_t index) -> Status {
+      RETURN_IF_ERROR(cluster.CallAdministration("us-0", &Administration::ForkDatabase,
+                                                 fmt::format("fork-{}", index), ForkSource{"db"},
+                                                 DatabaseSettings{.cache_policy = kAlways}));
+      return {};
+    }));
+    cluster.GetBucket("us").SetInterceptor({});
+    SleepFor(2min);
+    size_t cached_count = 0;
+    for (size_t index = 0; index < kForkCount; ++index) {
+      const DatabaseStatus status =
+          cluster
+              .CallAdministration("us-0", &Administration::InspectDatabase,
+                                  fmt::format("fork-{}", index))
+              .value();
+      cached_count += status.cached_bytes == status.layer_bytes;
+    }
+    EXPECT_EQ(cached_count, kForkCount);
+  });
+}
+
 TEST(CachePolicy, AlwaysFillsASleepingDatabaseAndNeverErasesIt) {
   TestClusterOptions options = MakeOptions(/*replicates=*/true);
   options.database.collection.pass_interval = 20s;

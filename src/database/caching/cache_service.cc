@@ -163,8 +163,11 @@ Result<std::string> CacheService::HandleRequest(const CachePolicyNotice& notice)
     if (store_ && is_pinned) store_->QueueUpdate({notice.name, notice.database_id});
     return Status();
   };
-  if (disk || store_)
-    RETURN_IF_ERROR(fills_.RunFill(notice.name, notice.database_id, apply_policy));
+  // The request that set the policy waits, and does not repeat a notice that pacing has dropped.
+  if (disk || store_) {
+    RETURN_IF_ERROR(
+        fills_.RunFill(notice.name, notice.database_id, apply_policy, StorePriority::kQuery));
+  }
   return std::string();
 }
 

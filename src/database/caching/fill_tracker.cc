@@ -11,7 +11,8 @@ constexpr Duration kManifestTimeout = 3s;
 
 }  // namespace
 
-Status FillTracker::RunFill(const std::string& name, DatabaseId database_id, const Fill& fill) {
+Status FillTracker::RunFill(const std::string& name, DatabaseId database_id, const Fill& fill,
+                            StorePriority priority) {
   RETURN_IF_ERROR(ValidateName("database", name));
   std::unique_lock lock(mutex_);
   const auto entry = fills_.emplace(fills_.end(), database_id);
@@ -21,9 +22,8 @@ Status FillTracker::RunFill(const std::string& name, DatabaseId database_id, con
     fills_.erase(entry);
     fill_ended_.NotifyAll();
   };
-  ASSIGN_OR_RETURN(
-      const VersionedManifest stored,
-      catalog_.FindManifest(name, {GetTime() + kManifestTimeout, StorePriority::kBackground}));
+  ASSIGN_OR_RETURN(const VersionedManifest stored,
+                   catalog_.FindManifest(name, {GetTime() + kManifestTimeout, priority}));
   const Manifest& manifest = stored.manifest;
   if (manifest.database_id != database_id ||
       GetLocalCachePolicy(node_, manifest) == DatabaseCachePolicy::kNever)

@@ -16,8 +16,10 @@ class FillTracker {
 
   FillTracker(const NodeContext& node, Catalog& catalog) : node_(node), catalog_(catalog) {}
 
-  // Fails with kNotFound if no cache may hold the database.
-  Status RunFill(const std::string& name, DatabaseId database_id, const Fill& fill);
+  // Fails with kNotFound if no cache may hold the database. `priority` is that of the manifest's
+  // GET.
+  Status RunFill(const std::string& name, DatabaseId database_id, const Fill& fill,
+                 StorePriority priority = StorePriority::kBackground);
   // Stops the running fills of the database. Never suspends.
   void CancelFills(DatabaseId database_id);
   Status WaitForCancelledFills(DatabaseId database_id, TimePoint deadline);
