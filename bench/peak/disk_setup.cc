@@ -6,13 +6,16 @@
 #include <numeric>
 
 #include "cluster/placement.h"
-#include "runtime/runtime.h"
+#include "runtime/sync.h"
 
 namespace wakedb::bench {
 namespace {
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kProgressTimeout = 3min;
+// Above the interval at which a node repeats an offer that has failed.
+constexpr Duration kRepinTimeout = 1min;
+constexpr size_t kRepinConcurrency = 64;
 constexpr size_t kCopyCount = 2;
 
 }  // namespace
@@ -48,7 +51,8 @@ Result<Json> DiskSetup::CallAdmin(std::string_view method, const std::string& da
 }
 
 Status DiskSetup::WaitForMetric(
-    std::string_view metric, const std::function<bool(std::span<const double>)>& is_reached) const {
+    std::string_view metric, Duration timeout,
+    const std::function<bool(std::span<const double>)>& is_reached) const {
   std::vector<double> previous_values;
   for (TimePoint deadline;; SleepFor(kPollInterval)) {
     std::vector<double> values;
@@ -58,7 +62,7 @@ Status DiskSetup::WaitForMetric(
       values.push_back(SumMetric(metrics.body, metric));
     }
     if (is_reached(values)) return {};
-    if (std::exchange(previous_values, values) != values) deadline = GetTime() + kProgressTimeout;
+    if (std::exchange(previous_values, values) != values) deadline = GetTime() + timeout;
     if (GetTime() < deadline) continue;
     return MakeError(ErrorCode::kTimeout,
                      "the disks do not fill, and {} stays at {}: raise cache_bytes", metric,
@@ -74,9 +78,10 @@ Status DiskSetup::CopySources(std::span<const std::string> sources) const {
     layer_bytes += status.value("layer_bytes", 0.0);
   }
   const auto wait_for_nodes = [&](size_t count) {
-    return WaitForMetric("wakedb_disk_cache_used_bytes", [&](std::span<const double> sizes) {
-      return std::ranges::min(sizes.first(std::min(count, sizes.size()))) >= layer_bytes;
-    });
+    return WaitForMetric(
+        "wakedb_disk_cache_used_bytes", kProgressTimeout, [&](std::span<const double> sizes) {
+          return std::ranges::min(sizes.first(std::min(count, sizes.size()))) >= layer_bytes;
+        });
   };
   RETURN_IF_ERROR(wait_for_nodes(1));
   // A pinned source follows its pinned forks to their second nodes.
@@ -100,15 +105,28 @@ Status DiskSetup::CreatePinnedFork(const std::string& name, const std::string& s
   return {};
 }
 
-Status DiskSetup::WaitForForks(size_t source_count, size_t fork_count) const {
+Status DiskSetup::WaitForForks(size_t source_count, std::span<const std::string> forks) const {
   const size_t file_count =
-      source_count * nodes_.size() + fork_count * std::min(kCopyCount, nodes_.size());
+      source_count * nodes_.size() + forks.size() * std::min(kCopyCount, nodes_.size());
   // A node may drop the notice of a pin, and such a fork then starts without its files.
   const size_t min_file_count = file_count - file_count / 200;
   spdlog::info("waiting_for_disks file_count={}", file_count);
-  return WaitForMetric("wakedb_disk_cache_databases", [&](std::span<const double> counts) {
-    return std::reduce(counts.begin(), counts.end()) >= min_file_count;
+  const auto wait_for_files = [&](Duration timeout) {
+    return WaitForMetric("wakedb_disk_cache_databases", timeout,
+                         [&](std::span<const double> counts) {
+                           return std::reduce(counts.begin(), counts.end()) >= min_file_count;
+                         });
+  };
+  if (const Status filled = wait_for_files(kRepinTimeout); !filled.HasError(ErrorCode::kTimeout))
+    return filled;
+  spdlog::info("pinning_forks_again count={}", forks.size());
+  // Another generator may not have created a fork yet, and the count of files shows any other
+  // error.
+  std::ignore = RunConcurrently(forks.size(), kRepinConcurrency, [&](size_t index) {
+    std::ignore = CallAdmin("PATCH", forks[index], R"({"cache_policy":"always"})");
+    return Status();
   });
+  return wait_for_files(kProgressTimeout);
 }
 
 }  // namespace wakedb::bench

@@ -20,15 +20,17 @@ class DiskSetup {
   // Returns once each node of the region has each of `sources`.
   Status CopySources(std::span<const std::string> sources) const;
   Status CreatePinnedFork(const std::string& name, const std::string& source) const;
-  // Returns once the region's nodes have the first and second copies of `fork_count` forks.
-  Status WaitForForks(size_t source_count, size_t fork_count) const;
+  // Returns once the region's nodes have the first and second copies of `forks`. If the disks
+  // stop filling, it pins the forks once more.
+  Status WaitForForks(size_t source_count, std::span<const std::string> forks) const;
 
  private:
   std::string SelectName(const std::string& prefix, size_t second_node_index) const;
   Result<Json> CallAdmin(std::string_view method, const std::string& database,
                          std::string_view body = "") const;
-  // Polls until `is_reached` accepts the values of `metric` on the region's nodes.
-  Status WaitForMetric(std::string_view metric,
+  // Polls until `is_reached` accepts the values of `metric` on the region's nodes, or until they
+  // have not changed for `timeout`.
+  Status WaitForMetric(std::string_view metric, Duration timeout,
                        const std::function<bool(std::span<const double>)>& is_reached) const;
 
   // Sorted by the length of the id, then by the id.

@@ -201,10 +201,11 @@ class PeakCommand {
     };
     RETURN_IF_ERROR(RunOnAllWorkers(plan.GetOwnDatabaseCount(), fork_database, kForkConcurrency));
     return RunOnAllWorkers(GetRegionCount(), [&](size_t region) {
-      const size_t fork_count = (load_.database_count - region - 1) / GetRegionCount() + 1;
-      return options_.is_cached && IsOwnRegion(region)
-                 ? disks_[region].WaitForForks(sources_.size(), fork_count)
-                 : Status();
+      if (!options_.is_cached || !IsOwnRegion(region)) return Status();
+      std::vector<std::string> forks;
+      for (size_t index = region; index < load_.database_count; index += GetRegionCount())
+        forks.push_back(plan.GetDatabaseName(index));
+      return disks_[region].WaitForForks(sources_.size(), forks);
     });
   }
 

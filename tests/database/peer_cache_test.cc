@@ -468,6 +468,20 @@ TEST(CachePolicy, ASourceFollowsItsPinnedForkOnlyWhileItIsPinned) {
   });
 }
 
+TEST(CachePolicy, APinIsAppliedAlthoughTheBucketRefusesBackgroundReadsAtThatTime) {
+  RunWithCluster(MakeOptions(/*replicates=*/false), [](TestCluster& cluster) {
+    CachedItems items(cluster);
+    items.Sleep("us-0", CacheDrop::kAll);
+    cluster.GetBucket("us").SetInterceptor([](const auto& request, RequestBehavior& behavior) {
+      if (request.priority == StorePriority::kBackground && request.key.contains("manifests/"))
+        behavior.fault = StoreFault::kInternalError;
+    });
+    items.SetPolicy("us-0", kAlways);
+    SleepFor(5s);
+    EXPECT_TRUE(items.IsOnDisk(items.RankNodes()[0]));
+  });
+}
+
 TEST(CachePolicy, APinDoesNotCopyTheDatabaseToAReplicasRegion) {
   TestClusterOptions options = MakeOptions(/*replicates=*/true);
   options.regions = {"us", "eu"};
