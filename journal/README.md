@@ -87,6 +87,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Which reads are retried after a node fails](read-retries.md)
 - [First queries from other regions, and relocation](regions.md)
 - [Skew: read spreading and load-aware placement](skew.md)
+- [Wakes on the second copy's node](wakes-on-second-node.md)
 
 ## Deletion and restore
 
