@@ -43,6 +43,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [The order and deadline of wakes](wake-admission.md)
 - [Scheduling a wake storm, and hedging by CPU headroom](wake-scheduling.md)
 - [Wakes on busy cores: the backlog, spread fetches, and what remains](wake-limits.md)
+- [The applications' storm of 60 s: what yields, and what cannot](wake-overload.md)
 - [Page outlines](page-outlines.md)
 - [Predicting rows from an index's dividers, and counting rounds](row-prediction.md)
 - [Runahead](runahead.md)
@@ -149,6 +150,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Fiber runtime and peer calls](fiber-runtime.md)
 - [One scheduler](scheduler.md)
 - [Page loads on a saturated node: sparse tenants](sparse-tenants.md)
+- [Goodput above capacity, and recovery from a burst](overload-goodput.md)
 - [Balancing connections over a node's threads](worker-balance.md)
 - [Batched system calls, and one owning core per database](batched-io.md)
 - [The warm read path](warm-path.md)

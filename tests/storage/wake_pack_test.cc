@@ -105,6 +105,40 @@ TEST(WakePackTest, WorkingSetIsEncodedOnlyInIdleTime) {
   });
 }
 
+// Wakes use 90% of the worker's time for `busy_duration`, which leaves enough for the encoding.
+bool IsWorkingSetWrittenBesideWakes(Duration busy_duration) {
+  ModeledPageStore database;
+  database.LoadPages(1, 40);
+  OpenWithPacks(database, *database.pages->GetBase());
+  EXPECT_TRUE(HasPages(*database.pages->GetVisibleSnapshot(), database.model));
+  TaskGroup wakes;
+  wakes.SpawnTask([end_time = GetTime() + busy_duration] {
+    const WorkScope scope(WorkClass::kWake);
+    for (; GetTime() < end_time; SleepFor(1ms)) {
+      for (int slice = 0; slice < 90; ++slice) YieldFiber();
+    }
+  });
+  SleepFor(1s);
+  const WorkScope scope(WorkClass::kBackground);
+  ReadContext context{GetTime() + 8s};
+  EXPECT_OK(database.pages->UpdateWakePacks(context));
+  return database.store.GetObject(MakePackKey(kWorkingSetPack, "db"), {}, {kNoDeadline})
+      .has_value();
+}
+
+TEST(WakePackTest, WorkingSetWaitsForCpuHeadroom) {
+  RunSimulation(1, [](Simulation& simulation) {
+    Future<bool> completion;
+    const auto run_updates = [&] {
+      EXPECT_FALSE(IsWorkingSetWrittenBesideWakes(4s));
+      EXPECT_TRUE(IsWorkingSetWrittenBesideWakes(2s));
+      completion.SetValue(true);
+    };
+    simulation.StartProcess("node", run_updates).SetTimeSliceCost(100us);
+    completion.WaitForValue();
+  });
+}
+
 SIMULATED_TEST(WakePackTest, FullEncodingQueueKeepsTheStoredWorkingSet) {
   ModeledPageStore database;
   PackFirstPages(database);

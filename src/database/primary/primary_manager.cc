@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <span>
+
 #include "base/metrics.h"
 #include "runtime/time_slicer.h"
 
@@ -16,6 +18,25 @@ constexpr size_t kReleaseConcurrency = 128;
 constexpr Duration kMaxSessionWait = 5min;
 constexpr Duration kReleaseRetryInterval = 10s;
 constexpr Duration kReleaseStallTimeout = 1s;
+// Closing a connection clears up to 2 MiB, so a batch takes up to 1 ms.
+constexpr size_t kTrimBatchSize = 8;
+constexpr Duration kTrimDuration = 1s;
+
+// A wake storm closes about 800 connections per trim. On one worker and at once, that would halve
+// the speed of its wakes for 250 ms (journal/wake-overload.md).
+void TrimConnections(const std::vector<std::weak_ptr<Primary>>& primaries) {
+  const TimePoint start_time = GetTime();
+  for (size_t offset = 0; offset < primaries.size(); offset += kTrimBatchSize) {
+    SleepUntil(start_time + kTrimDuration * offset / primaries.size());
+    const auto batch =
+        std::span(primaries).subspan(offset, std::min(kTrimBatchSize, primaries.size() - offset));
+    SpawnFiberOnAnyWorker([batch = std::vector(batch.begin(), batch.end())] {
+      for (const std::weak_ptr<Primary>& entry : batch) {
+        if (const auto primary = entry.lock()) primary->GetConnections().TrimConnections();
+      }
+    });
+  }
+}
 
 void ReleasePrimaries(const Primaries& primaries, TimePoint deadline,
                       Duration timeout_per_primary) {
@@ -72,6 +93,11 @@ void PrimaryManager::RunMaintenance(bool trims_memory) {
   uint64_t largest_tail_bytes = 0;
   TimeSlicer slicer;
   std::vector<std::shared_ptr<Primary>> primaries = primaries_.ListEntries();
+  if (trims_memory) {
+    SpawnFiber([entries = std::vector<std::weak_ptr<Primary>>(primaries.begin(), primaries.end())] {
+      TrimConnections(entries);
+    });
+  }
   for (size_t index = 0; index < primaries.size(); ++index) {
     if (index + 1 < primaries.size()) PrefetchMemory(primaries[index + 1].get(), sizeof(Primary));
     const std::shared_ptr<Primary> primary = std::move(primaries[index]);
@@ -82,7 +108,6 @@ void PrimaryManager::RunMaintenance(bool trims_memory) {
                !is_rotating_.exchange(true)) {
       SpawnFiber([this] { RotateStream(); });
     }
-    if (trims_memory) primary->GetConnections().TrimConnections();
     const uint64_t tail_bytes =
         primary->GetPipeline().HasUnflushedCommits() ? primary->GetPages().GetTailBytes() : 0;
     total_tail_bytes += tail_bytes;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "runtime/backoff.h"
+#include "runtime/worker_load.h"
 #include "storage/layer_key.h"
 #include "storage/pack/tree_pack_builder.h"
 
@@ -27,6 +29,10 @@ constexpr PageNumber kMinTreePackPageCount = 64;
 constexpr size_t kPagesPerYield = 128;
 // Encoding this much takes about 0.1 ms, which is the longest that it delays a query.
 constexpr size_t kEncodedBytesPerYield = 16 * kKiB;
+// A utilization of about 80%. The rest of a busier worker's time is not free: its core shares
+// caches and execution units with the others (journal/wake-overload.md).
+constexpr double kMinEncodingHeadroom = 0.3;
+constexpr Duration kHeadroomPollInterval = 100ms;
 
 StoreContext MakeStoreContext(const ReadContext& context) {
   return {context.deadline, context.priority};
@@ -36,6 +42,14 @@ StoreContext MakeStoreContext(const ReadContext& context) {
 Status SkipWorkingSetPack() {
   CountPackEvent(kWorkingSetPack, "skipped");
   return {};
+}
+
+bool WaitForCpuHeadroom(TimePoint deadline) {
+  for (Backoff backoff(kHeadroomPollInterval, kHeadroomPollInterval);
+       GetCpuHeadroom() < kMinEncodingHeadroom;) {
+    if (!backoff.WaitBeforeRetry(deadline)) return false;
+  }
+  return true;
 }
 
 bool IsTreePackDue(const LayerSet& layers, const PackDirectory* directory) {
@@ -144,8 +158,10 @@ Status UpdateWorkingSetPack(const HistorySnapshot& snapshot, WakePacks& packs,
                    layers.FindSourceLayers(page_numbers, context));
   // The wait, the encoding and the requests that follow each have a part of the time.
   const Duration stage_timeout = (context.deadline - GetTime()) / 4;
-  if (!limits.pack_encodings.AcquirePermit(GetTime() + stage_timeout)) return SkipWorkingSetPack();
+  const TimePoint start_deadline = GetTime() + stage_timeout;
+  if (!limits.pack_encodings.AcquirePermit(start_deadline)) return SkipWorkingSetPack();
   absl::Cleanup end_encoding = [&] { limits.pack_encodings.ReleasePermit(); };
+  if (!WaitForCpuHeadroom(start_deadline)) return SkipWorkingSetPack();
   const size_t max_page_bytes = packs.GetMaxPageBytes(kWorkingSetPack);
   const size_t buffer_bytes = EstimateCopyBufferBytes(
       std::min(max_page_bytes, page_numbers.size() * snapshot.GetPageSize()));
