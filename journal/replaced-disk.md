@@ -68,4 +68,4 @@ A pinned fork's inventory omits the layers in its source's file. If its second c
 
 Twice in eight runs on three nodes, the benchmark's set-up never ended: once 12% of the forks' files were missing. The forks had taken over 3 s each on a saturated store.
 The notice of a pin read the manifest as background work, which a busy bucket sheds, and only garbage collection repeats it. Three further runs and a simulation showed the shedding but no loss, so this cause is inferred.
-That GET now has a query's priority (`CachePolicy.APinIsAppliedAlthoughTheBucketRefusesBackgroundReadsAtThatTime`). The set-up also pins its forks once more after a minute without progress, which no run has needed yet.
+That GET now has a query's priority (`CachePolicy.APinIsAppliedAlthoughTheBucketRefusesBackgroundReadsAtThatTime`). The set-up also pins its forks once more after a minute without progress. That filled the disks of 300 forks that had been created without a pin.
