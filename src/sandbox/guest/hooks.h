@@ -13,11 +13,9 @@ struct BtCursor;
 struct BtShared;
 struct Column;
 struct Expr;
-struct ExprList;
 struct Index;
 struct MemPage;
 struct Parse;
-struct Select;
 struct SrcList;
 struct Table;
 struct Vdbe;
@@ -106,13 +104,6 @@ void CodeVirtualRealConversion(struct Parse* parser, const struct Expr* referenc
 
 // Whether a query of `sources` with the WHERE_* `flags` may rely on the ORDER BY of its subquery.
 bool IsSubqueryOrderReliable(const struct SrcList* sources, int flags);
-// Whether each remaining column of `select` has the same values if the others are removed.
-bool CanOmitResultColumns(const struct Select* select);
-bool HasDistinctPart(const struct Select* compound);
-// Whether a statement with the WHERE_* `flags` may change a row between its search and its update.
-bool MayChangeLaterRows(int flags);
-// For the resolved terms of GROUP BY. `terms` may be null.
-void ReplaceIntegersWithNull(struct ExprList* terms);
 // The conditions that SQLite lacks for copying the records of `source` to `destination`, which has
 // as many columns.
 bool CanCopyRecords(const struct Table* source, const struct Table* destination);

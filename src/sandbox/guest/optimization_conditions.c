@@ -17,49 +17,6 @@ bool IsSubqueryOrderReliable(const SrcList* sources, int flags) {
   return true;
 }
 
-// min() or max() selects the row from which the other columns come.
-static bool MayReadBareColumn(const Select* select) {
-  if (select->pHaving != NULL || select->pLimit != NULL) return true;
-  const ExprList* const keys = select->pGroupBy;
-  for (int index = 0; index < select->pEList->nExpr; ++index) {
-    const Expr* const result = select->pEList->a[index].pExpr;
-    bool is_bare = result->op != TK_AGG_FUNCTION;
-    for (int key_index = 0; is_bare && keys != NULL && key_index < keys->nExpr; ++key_index)
-      is_bare = sqlite3ExprCompare(NULL, result, keys->a[key_index].pExpr, -1) != 0;
-    if (is_bare) return true;
-  }
-  return false;
-}
-
-bool CanOmitResultColumns(const Select* select) {
-  if (select->pLimit != NULL && HasDistinctPart(select)) return false;
-  for (const Select* part = select; part != NULL; part = part->pPrior) {
-    if (part->pPrior != NULL && part->op != TK_ALL) return false;
-    if ((part->selFlags & SF_MinMaxAgg) != 0 && MayReadBareColumn(part)) return false;
-  }
-  return true;
-}
-
-bool HasDistinctPart(const Select* compound) {
-  while (compound != NULL && (compound->selFlags & SF_Distinct) == 0) compound = compound->pPrior;
-  return compound != NULL;
-}
-
-bool MayChangeLaterRows(int flags) {
-  return (flags & WHERE_ONEPASS_DESIRED) != 0 && (flags & WHERE_ONEPASS_MULTIROW) == 0;
-}
-
-void ReplaceIntegersWithNull(ExprList* terms) {
-  for (int index = 0; terms != NULL && index < terms->nExpr; ++index) {
-    Expr** const term = &terms->a[index].pExpr;
-    int value = 0;
-    if (!sqlite3ExprIsInteger(sqlite3ExprSkipCollateAndLikely(*term), &value, NULL)) continue;
-    sqlite3ExprDelete(database, *term);
-    *term = sqlite3Expr(database, TK_NULL, NULL);
-    terms->a[index].u.x.iOrderByCol = 0;
-  }
-}
-
 bool MayResolveViolations(const Parse* parser, Table* table) {
   if ((database->flags & SQLITE_ForeignKeys) == 0) return false;
   // Outside a trigger, an INSERT starts without violations of immediate keys.
