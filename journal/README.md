@@ -76,6 +76,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [Store connections and the cost of a GET](store-connections.md)
 - [Congestion control on the link to the store](store-congestion.md)
 - [Store connections in a fleet, and overload of one bucket](store-overload.md)
+- [Recovery of a paused or saturated store](store-recovery.md)
 - [The store scheduler under overload](store-scheduler.md)
 - [A store profile that behaves like S3](s3-profile.md)
 - [The S3 client against Amazon's documentation](s3-review.md)

@@ -57,7 +57,7 @@ The scripts of `limits-501` to `limits-503` ran side by side on an idle machine 
 | 10 nodes, TLS, a pause of 3 s: read p99 ms in seconds 10 to 15; 35 to 40 | Collapsed before the pause, with 1,597 to 3,037 connects/s | 14,019 to 15,662; 107 to 110. No failure in the windows that were printed. |
 | 20 nodes, a pause of 10 s | The same, with 3,065 to 3,439 | 22,470 to 23,859; 106 to 112. Failures until second 10. |
 
-**The handshake storm ends, but X6 is missed:** the backlog of the pause takes 10 to 15 s or more to drain, and the store spends that time on 450 to 700 handshakes a second.
+**The handshake storm ends, but X6 is missed:** the backlog of the pause takes 10 to 15 s or more to drain, and the store spends that time on 450 to 700 handshakes a second. [A later design](store-recovery.md) replaces this limit, and changes what the shedder paces.
 
 ## Load shedding
 

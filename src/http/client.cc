@@ -16,6 +16,10 @@ constexpr size_t kStreamBufferSize = 256 * kKiB;
 constexpr size_t kMaxInlineBodySize = 32 * kKiB;
 // Each read of a body waits for the worker's other fibers, so a wake pack should need few.
 constexpr size_t kMaxReadSize = kMiB;
+// A larger abandoned body costs the origin and the link more than a handshake.
+constexpr size_t kMaxDrainedBodySize = 64 * kKiB;
+// A faster exchange does not pay the system call that measures RequestProgress::read_delay.
+constexpr Duration kMinMeasuredDuration = 100ms;
 
 // After a 307, the host name may resolve to another address. MinIO closes the connection after a
 // 412 without sending "Connection: close".
@@ -34,7 +38,8 @@ class ClientExchange {
         request_(request),
         deadline_(deadline) {}
 
-  Result<HttpResponse> RunExchange(std::string_view head, size_t max_response_bytes) {
+  Result<HttpResponse> RunExchange(std::string_view head, size_t max_response_bytes,
+                                   bool may_drain) {
     const std::stop_callback abort_on_stop(request_.stop_token, [&] { socket_.Abort(); });
     // A write error is not reported: the server may have responded and then closed, and otherwise
     // the read fails too.
@@ -46,18 +51,39 @@ class ClientExchange {
       upload();
     }
     Result<HttpResponse> response = ReadResponse(max_response_bytes);
-    is_reusable_ = response && !EndsConnection(*response) && is_request_sent_ &&
-                   reader_.GetHead().keep_alive && reader_.GetBufferedBytes().empty();
-    if (!is_reusable_) socket_.Abort();
+    if (response && request_.progress != nullptr)
+      request_.progress->read_delay =
+          std::max(request_.progress->head_read_delay, MeasureReadDelay());
+    is_reusable_ = is_request_sent_ && KeepsConnection(response);
+    is_response_pending_ = may_drain && is_request_sent_ && !has_response_head_ &&
+                           response.HasError(ErrorCode::kTimeout) &&
+                           !request_.stop_token.stop_requested();
+    if (!is_reusable_ && !is_response_pending_) socket_.Abort();
     uploader.JoinAll();
     if (!response) RETURN_IF_ERROR(source_status_);
     return response;
   }
 
+  // Receives the response to an earlier exchange. Returns whether the connection is then reusable.
+  bool DiscardResponse() { return KeepsConnection(ReadResponse(kMaxDrainedBodySize)); }
+
+  // Whether the exchange has timed out, and left its connection open for DiscardResponse().
+  bool IsResponsePending() const { return is_response_pending_; }
   bool HasResponseHead() const { return has_response_head_; }
   bool IsConnectionReusable() const { return is_reusable_; }
 
  private:
+  bool KeepsConnection(const Result<HttpResponse>& response) const {
+    return response && !EndsConnection(*response) && reader_.GetHead().keep_alive &&
+           reader_.GetBufferedBytes().empty();
+  }
+
+  Duration MeasureReadDelay() {
+    const Duration duration = GetTime() - start_time_;
+    return duration < kMinMeasuredDuration ? Duration()
+                                           : std::min(duration, socket_.ReadInputAge());
+  }
+
   Status WriteBufferedRequest(std::string_view head) {
     const bool extends_deadline =
         request_.progress != nullptr && request_.progress->extends_deadline_by_upload;
@@ -116,6 +142,7 @@ class ClientExchange {
       RETURN_IF_ERROR(ReadResponseHead());
     } while (head.status < 200);
     has_response_head_ = true;
+    if (request_.progress != nullptr) request_.progress->head_read_delay = MeasureReadDelay();
     HttpResponse response{head.status, HttpHeaders(head.headers.begin(), head.headers.end())};
     if (request_.method == "HEAD" || !CanStatusHaveBody(head.status)) return response;
     if (head.status < 300 && !AcceptsBody()) {
@@ -178,17 +205,25 @@ class ClientExchange {
   Socket& socket_;
   MessageReader& reader_;
   const HttpRequest& request_;
+  const TimePoint start_time_ = GetTime();
   TimePoint deadline_;
   Status source_status_;
   bool is_request_sent_ = false;
   bool has_response_head_ = false;
   bool is_reusable_ = false;
+  bool is_response_pending_ = false;
 };
+
+bool DiscardLateResponse(TimePoint deadline, ClientConnection& connection) {
+  const HttpRequest request;
+  return ClientExchange(connection, request, deadline).DiscardResponse();
+}
 
 class PooledClient final : public HttpClient {
  public:
   PooledClient(const HttpUrl& origin, const HttpClientOptions& options)
       : max_response_bytes_(options.max_response_bytes),
+        drain_timeout_(options.drain_timeout),
         host_header_(FormatHostHeader(origin)),
         pools_(GetRuntime().GetWorkerCount()) {
     const auto reserve = std::make_shared<ConnectionReserve>(options);
@@ -220,7 +255,11 @@ class PooledClient final : public HttpClient {
     bool can_retry = request.IsRead() && !request.body_source;
     for (ErrorCode error_code = ErrorCode::kUnavailable;;) {
       const TimePoint wait_start_time = GetTime();
-      Result<ConnectionPool::Connection> connection = pool->AcquireConnection(request, deadline);
+      Result<ConnectionPool::Connection> connection = pool->AcquireConnection(
+          request, request.progress != nullptr ? std::min(deadline, request.progress->send_deadline)
+                                               : deadline);
+      if (request.progress != nullptr)
+        request.progress->is_unsent = !connection && error_code == ErrorCode::kUnavailable;
       if (!connection) return make_error(error_code, connection.error().message);
       if (request.stop_token.stop_requested()) {
         pool->ReleaseConnection(request, std::move(*connection));
@@ -230,7 +269,12 @@ class PooledClient final : public HttpClient {
         deadline += GetTime() - wait_start_time;
       error_code = ErrorCode::kOutcomeUnknown;
       ClientExchange exchange(**connection, request, deadline);
-      Result<HttpResponse> response = exchange.RunExchange(head, max_response_bytes_);
+      Result<HttpResponse> response =
+          exchange.RunExchange(head, max_response_bytes_, CanDrain(request));
+      if (exchange.IsResponsePending()) {
+        pool->DrainConnection(std::move(*connection),
+                              std::bind_front(DiscardLateResponse, GetTime() + drain_timeout_));
+      }
       if (!exchange.IsConnectionReusable()) connection->reset();
       pool->ReleaseConnection(request, std::move(*connection));
       if (response) return response;
@@ -249,6 +293,11 @@ class PooledClient final : public HttpClient {
   }
 
  private:
+  // The response to a HEAD has a length and no body.
+  bool CanDrain(const HttpRequest& request) const {
+    return drain_timeout_ > Duration::zero() && request.method != "HEAD";
+  }
+
   Result<std::string> FormatRequestHead(const HttpRequest& request) const {
     if (!request.target.starts_with('/') ||
         !std::ranges::all_of(request.target, absl::ascii_isgraph)) {
@@ -273,6 +322,7 @@ class PooledClient final : public HttpClient {
   }
 
   const size_t max_response_bytes_;
+  const Duration drain_timeout_;
   const std::string host_header_;
   // Indexed by worker.
   std::vector<std::shared_ptr<ConnectionPool>> pools_;

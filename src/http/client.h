@@ -60,12 +60,15 @@ struct HttpClientOptions {
   Duration idle_timeout = 15s;
   // For one connect with its handshake. It is independent of the deadlines of requests.
   Duration connect_timeout = 10s;
+  // After a request has timed out, its connection waits this long for the response, and is then
+  // reused if the body is small. Otherwise a stall of the origin costs it a handshake per request.
+  Duration drain_timeout{};
   // Keeps as many connections open as requests have recently needed at once, and shares the idle
   // ones between the workers.
   bool keeps_spare_connections = false;
   // At most one connection for which no request waits is opened per 32 responses.
   bool limits_spare_connects = false;
-  // While connects are slow, it limits how many are pending.
+  // While connects are slow, it limits their rate, and how many are pending.
   bool limits_slow_connects = false;
   // After a burst of `max_connect_burst`, each worker opens one connection per
   // `min_connect_interval`; 0 means no limit. The rate and the burst shrink in proportion if

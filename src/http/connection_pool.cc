@@ -91,6 +91,22 @@ void ConnectionPool::ReleaseConnection(const HttpRequest& request, Connection co
   GrowPool();
 }
 
+void ConnectionPool::DrainConnection(Connection connection,
+                                     std::function<bool(ClientConnection&)> discard_response) {
+  // Its path may be dead, so it does not replace a spare connection.
+  reserve_->AddBulkUse();
+  GetRuntime().SpawnFiber(GetRuntime().GetWorkerIndex(),
+                          [this, self = shared_from_this(), connection = std::move(connection),
+                           discard_response = std::move(discard_response)]() mutable {
+                            const bool is_reusable = discard_response(*connection);
+                            reserve_->RemoveBulkUse();
+                            if (is_reusable) AddConnection(std::move(connection));
+                            connection.reset();
+                            ShareIdleConnections();
+                            GrowPool();
+                          });
+}
+
 bool ConnectionPool::ProbeForIdleConnection() {
   if (!idle_connections_.empty() || reserve_->HasConnection()) return true;
   reserve_->RecordPeakDemand();
@@ -195,14 +211,16 @@ TimePoint ConnectionPool::StartConnects() {
       mean_connect_duration_ == Duration::zero()
           ? kInitialStallDuration
           : std::max(kMinStallDuration, kStallFactor * mean_connect_duration_);
-  // Each stalled connect is duplicated at most once, so an unreachable origin gets few.
+  // An unreachable origin gets few duplicates: one of each connect, or the throttle's probes.
   size_t stalled_count = 0;
   auto first_active = connect_start_times_.begin();
   for (; first_active != connect_start_times_.end() && now >= *first_active + stall_duration;
        ++first_active)
     ++stalled_count;
   const auto is_covered = [&](size_t count) {
-    return connect_start_times_.size() >= count + std::min(count, stalled_count);
+    return connect_start_times_.size() >= count + (options_.limits_slow_connects && count > 0
+                                                       ? stalled_count
+                                                       : std::min(count, stalled_count));
   };
   const TimePoint next_stall_time =
       (first_active != connect_start_times_.end() ? *first_active : now) + stall_duration;
@@ -214,13 +232,15 @@ TimePoint ConnectionPool::StartConnects() {
     if (is_covered(urgent_waiters_.GetLength()))
       start_time = std::max(start_time, next_background_connect_time_);
     if (start_time > now) return std::min(start_time, next_stall_time);
-    if (!connect_start_times_.empty())
-      throttle.RecordPendingConnect(connect_start_times_.front(), now);
     if (now < yield_end_time_) return yield_end_time_;
     ConnectionCharges charges = reserve_->ChargeConnection();
     if (!charges.budget.IsGranted()) return now + kBudgetPollInterval;
     const bool is_spare = is_covered(waiter_count);
-    if (!throttle.TryStartConnect(is_spare, now))
+    using enum ConnectThrottle::Purpose;
+    if (!throttle.TryStartConnect(is_spare              ? kSpare
+                                  : acquired_count_ > 0 ? kWaiter
+                                                        : kBlockedWaiter,
+                                  now))
       return is_spare ? next_stall_time : now + kBudgetPollInterval;
     connect_refill_time_ = std::max(connect_refill_time_, now) + interval;
     next_background_connect_time_ =
@@ -237,22 +257,30 @@ TimePoint ConnectionPool::StartConnects() {
   return next_stall_time;
 }
 
-Result<std::unique_ptr<Socket>> ConnectionPool::ConnectToOrigin() const {
+Result<std::unique_ptr<Socket>> ConnectionPool::ConnectToOrigin(TimePoint start_time,
+                                                                Duration& own_delay) const {
   static auto& connect_count = RegisterCounter("wakedb_http_client_connects_total",
                                                "Attempts to open a connection to the store.");
   connect_count.Increment();
   const TimePoint deadline = GetTime() + options_.connect_timeout;
   ASSIGN_OR_RETURN(auto socket, GetRuntime().GetNetwork().Connect(origin_.address, deadline));
+  own_delay += socket->ReadInputAge();
+  reserve_->GetThrottle().RecordAcceptance(start_time);
   if (!origin_.uses_tls) return socket;
-  return options_.tls->HandshakeAsClient(std::move(socket), origin_.address.host, deadline);
+  ASSIGN_OR_RETURN(
+      socket, options_.tls->HandshakeAsClient(std::move(socket), origin_.address.host, deadline));
+  own_delay += socket->ReadInputAge();
+  return socket;
 }
 
 void ConnectionPool::RunConnect(ConnectionCharges charges,
                                 std::list<TimePoint>::iterator start_time) {
   const Duration start_cpu_time = GetRuntime().GetFiberCpuTime();
-  Result<std::unique_ptr<Socket>> socket = ConnectToOrigin();
+  Duration own_delay = GetTime() - *start_time;
+  Result<std::unique_ptr<Socket>> socket = ConnectToOrigin(*start_time, own_delay);
   const Duration duration = GetTime() - *start_time;
-  if (reserve_->GetThrottle().FinishConnect(*start_time, GetTime(), socket.has_value()))
+  if (reserve_->GetThrottle().FinishConnect(
+          *start_time, GetTime(), duration - std::min(duration, own_delay), socket.has_value()))
     yield_end_time_ = GetTime() + 2 * kBudgetPollInterval;
   connect_start_times_.erase(start_time);
   if (socket) {

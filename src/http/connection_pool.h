@@ -26,6 +26,10 @@ class ConnectionPool : public std::enable_shared_from_this<ConnectionPool> {
   Result<Connection> AcquireConnection(const HttpRequest& request, TimePoint deadline);
   // `connection` is null if it cannot carry another request.
   void ReleaseConnection(const HttpRequest& request, Connection connection);
+  // For a connection whose request has timed out, and is released without it. `discard_response`
+  // runs on a new fiber, and returns whether the connection can carry another request.
+  void DrainConnection(Connection connection,
+                       std::function<bool(ClientConnection&)> discard_response);
   // Lets one more connection be opened regardless of the rate limit.
   void RefundConnect() { connect_refill_time_ -= GetConnectInterval(); }
   // Without one, the call counts as demand, for which the pool grows.
@@ -54,7 +58,8 @@ class ConnectionPool : public std::enable_shared_from_this<ConnectionPool> {
   void GrowPool();
   // Returns the time at which it may start more.
   TimePoint StartConnects();
-  Result<std::unique_ptr<Socket>> ConnectToOrigin() const;
+  // Adds the time for which the origin's replies waited for this worker to `own_delay`.
+  Result<std::unique_ptr<Socket>> ConnectToOrigin(TimePoint start_time, Duration& own_delay) const;
   void RunConnect(ConnectionCharges charges, std::list<TimePoint>::iterator start_time);
   void CloseExpiredConnections(TimePoint now);
   // Runs while the pool has connections or needs some.

@@ -13,6 +13,8 @@ constexpr Duration kActiveDuration = 1s;
 constexpr size_t kActiveTenantCapacity = 8191;
 // A query that waits longer for its prefetch is better served by its own demand reads.
 constexpr Duration kMaxPrefetchWait = 200ms;
+// A half-utilized store needs as long to work off a backlog as that took to arrive.
+constexpr Duration kMaxOverloadedWait = 4s;
 
 // Stands for an attempt's headers and CPU time.
 constexpr size_t kAttemptOverheadBytes = 16 * kKiB;
@@ -25,6 +27,8 @@ constexpr Duration kMaxSampledSchedulingDelay = 500us;
 
 constexpr double kRetriesPerResponse = 0.2;
 constexpr double kMaxRetryBudget = 100;
+constexpr Duration kUnbudgetedRetryInterval = 10ms;
+constexpr Duration kUnbudgetedRetryBurst = 1s;
 
 // A partition or key is hot if it returned this many of the most recent 503s.
 constexpr size_t kHotPartitionSlowDownCount = 4;
@@ -69,12 +73,14 @@ std::optional<AttemptPermit> AttemptLimiter::AcquirePermit(std::string_view key,
                        ComputeChecksum(key),
                        kAttemptOverheadBytes + std::min(size_bytes, kMaxChargedBodyBytes)};
   const TimePoint now = GetTime();
-  const StoreContext wait_context{now + GetMaxQueueingTime(context), context.priority,
-                                  context.tenant != 0 ? context.tenant : permit.key_hash};
+  StoreContext wait_context{now + GetMaxQueueingTime(context), context.priority,
+                            context.tenant != 0 ? context.tenant : permit.key_hash};
 
   std::unique_lock lock(mutex_);
   window_.RestartIfIdle(now, bucket_pool_.GetInFlightBytes());
   bucket_pool_.SetWindowBytes(std::min(window_.GetWindowBytes(), max_window_bytes_));
+  if (context.priority == kQuery && context.tenant != 0 && bucket_pool_.IsOverloaded())
+    wait_context.deadline = std::min(wait_context.deadline, now + kMaxOverloadedWait);
   // The partition comes first, so that its queue holds no permit that other partitions could use.
   PermitPool& partition_pool = partition_pools_[permit.partition_index];
   const bool is_new_tenant = context.priority == kQuery && context.tenant != 0 &&
@@ -115,6 +121,7 @@ void AttemptLimiter::ReleasePermit(const AttemptPermit& permit, const AttemptRep
   PermitPool& partition_pool = partition_pools_[permit.partition_index];
   if (IsDecided(report.outcome)) {
     retry_budget_ = std::min(retry_budget_ + kRetriesPerResponse, kMaxRetryBudget);
+    if (report.is_retry) retry_answer_time_ = now;
     partition_pool.RecordResponse(now);
     bucket_pool_.RecordResponse(now);
   } else if (report.outcome == StoreOutcome::kOverloaded) {
@@ -128,7 +135,9 @@ void AttemptLimiter::ReleasePermit(const AttemptPermit& permit, const AttemptRep
       permit.priority == kLongQuery && report.scheduling_delay > kMaxSampledSchedulingDelay;
   if (!was_starved &&
       (report.outcome == StoreOutcome::kTimeout || (IsDecided(report.outcome) && is_informative))) {
-    window_.RecordSample(now, {report.latency, report.scheduling_delay, permit.start_bytes},
+    window_.RecordSample(now,
+                         {report.latency, report.scheduling_delay, permit.start_bytes,
+                          report.outcome == StoreOutcome::kTimeout},
                          bucket_pool_.GetInFlightBytes());
     bucket_pool_.SetWindowBytes(std::min(window_.GetWindowBytes(), max_window_bytes_));
     window_gauge_.Set(window_.GetWindowBytes());
@@ -142,6 +151,15 @@ bool AttemptLimiter::TryChargeRetry() {
   const std::lock_guard lock(mutex_);
   if (retry_budget_ < 1) return false;
   --retry_budget_;
+  return true;
+}
+
+bool AttemptLimiter::TryChargeUnbudgetedRetry(TimePoint failure_time) {
+  const TimePoint now = GetTime();
+  const std::lock_guard lock(mutex_);
+  if (retry_answer_time_ >= failure_time) return true;
+  if (retry_refill_time_ >= now + kUnbudgetedRetryBurst) return false;
+  retry_refill_time_ = std::max(retry_refill_time_, now) + kUnbudgetedRetryInterval;
   return true;
 }
 

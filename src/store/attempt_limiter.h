@@ -33,6 +33,7 @@ struct AttemptReport {
   size_t size_bytes = 0;
   // As in CongestionWindow::Sample.
   Duration scheduling_delay{};
+  bool is_retry = false;
 };
 
 // Half of the time until the deadline, and less for a prefetch.
@@ -57,6 +58,9 @@ class AttemptLimiter {
 
   // Returns false if retries have exceeded their share of the answered attempts.
   bool TryChargeRetry();
+  // Whether a request that the budget has refused at `failure_time` may retry now. Until another
+  // retry is answered, that is so for a fixed number per second, however many wait.
+  bool TryChargeUnbudgetedRetry(TimePoint failure_time);
   // The most severe kind that has recently affected requests to this partition.
   Congestion GetRecentCongestion(size_t partition_index);
   // As in ObjectStore.
@@ -86,6 +90,9 @@ class AttemptLimiter {
   std::deque<PermitPool> partition_pools_ ABSL_GUARDED_BY(mutex_);
   CongestionWindow window_ ABSL_GUARDED_BY(mutex_);
   double retry_budget_ ABSL_GUARDED_BY(mutex_);
+  TimePoint retry_answer_time_ ABSL_GUARDED_BY(mutex_) = TimePoint::min();
+  // The unbudgeted retries have used up their rate until then.
+  TimePoint retry_refill_time_ ABSL_GUARDED_BY(mutex_) = TimePoint::min();
   // The attempts that got the most recent 503s.
   std::deque<AttemptPermit> slow_downs_ ABSL_GUARDED_BY(mutex_);
   // By partition. If a few keys cause its throttling, the other keys are exempt from its limit.

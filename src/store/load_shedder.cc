@@ -38,6 +38,8 @@ constexpr Duration kBaselineWindow = 5min;
 // kMinDrainedDelay from one period to the next, the bucket is slow by itself.
 constexpr int kLowRateHalvingCount = 8;
 constexpr Duration kPeriodDuration = 1500ms;
+// With fewer, a node would take a peak of the queue for the bucket's delay, and then lengthen it.
+constexpr int64_t kMinPeriodSampleCount = 4;
 constexpr Duration kMinDrainedDelay = 50ms;
 // A period with fewer answers per timeout says nothing about the latency.
 constexpr int64_t kMinAnswersPerTimeout = 4;
@@ -103,7 +105,9 @@ void LoadShedder::CorrectCharge(uint64_t charged_bytes, uint64_t actual_bytes) {
 
 Duration LoadShedder::Baseline::RecordSample(const Sample& sample, bool is_rate_low,
                                              TimePoint now) {
-  if (now >= period_.end_time) FinishPeriod(now);
+  if (now >= period_.end_time &&
+      period_.answer_count + period_.timeout_count >= kMinPeriodSampleCount)
+    FinishPeriod(now);
   period_.is_rate_low &= is_rate_low;
   if (!sample.is_answered) {
     ++period_.timeout_count;
@@ -131,11 +135,11 @@ void LoadShedder::Baseline::FinishPeriod(TimePoint now) {
   const std::optional<Duration> previous_delay = std::exchange(low_rate_delay_, std::nullopt);
   if (period.answer_count <= kMinAnswersPerTimeout * period.timeout_count) return;
   const Duration delay = period.total_delay / period.answer_count;
-  if (delay < service_delay_ / 2) service_delay_ = delay;
+  service_delay_ = std::clamp(delay, Duration::zero(), service_delay_);
   if (!period.is_rate_low) return;
   low_rate_delay_ = delay;
   if (previous_delay && delay > *previous_delay - kMinDrainedDelay)
-    service_delay_ = std::min(delay, *previous_delay);
+    service_delay_ = std::max(Duration::zero(), std::min(delay, *previous_delay));
 }
 
 Duration LoadShedder::ChargeOrGetWait(uint64_t size_bytes) {

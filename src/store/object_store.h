@@ -68,6 +68,8 @@ struct StoreContext {
   // One of many requests that a timer or a suspicion starts. It waits behind others for a
   // connection, and few are opened for it. Priorities from kFlush down always behave so.
   bool is_bulk = false;
+  // Another region's bucket can do without this GET while it is slow, as without a prefetch.
+  bool is_optional = false;
   // If it is after `deadline`, an attempt that keeps sending or receiving its body may continue
   // until then.
   TimePoint upload_deadline = TimePoint::min();

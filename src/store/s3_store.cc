@@ -21,7 +21,9 @@ constexpr size_t kMaxGetHeaderCount = 6;
 constexpr size_t kMaxIdleConnectionsPerWorker = 1024;
 // S3 can close a connection after 5 idle seconds.
 constexpr Duration kIdleTimeout = 4s;
-constexpr Duration kConnectTimeout = 3s;
+// Both outlast a pause of the store, which would otherwise compute handshakes for nothing.
+constexpr Duration kConnectTimeout = 15s;
+constexpr Duration kDrainTimeout = 15s;
 // A burst then takes at most 64 ms of a worker's time (journal/store-connections.md).
 constexpr Duration kMinConnectInterval = 1ms;
 constexpr size_t kMaxConnectBurst = 128;
@@ -263,7 +265,7 @@ class S3Store final : public ObjectStore, public std::enable_shared_from_this<S3
   const std::unique_ptr<HttpClient> client_;
   // Commits have their own connections, so a burst of other requests never costs them a handshake.
   const std::unique_ptr<HttpClient> commit_client_;
-  // Stalled log slots can hold all of those, and each of their timeouts closes one.
+  // Stalled log slots can hold all of those, and each of their timeouts occupies one.
   const std::unique_ptr<HttpClient> liveness_client_;
   S3Signer signer_;
   // Only for a directory bucket.
@@ -281,12 +283,15 @@ Result<std::shared_ptr<ObjectStore>> CreateS3Store(const S3StoreOptions& options
   HttpClientOptions client_options{.max_idle_connections_per_worker = kMaxIdleConnectionsPerWorker,
                                    .idle_timeout = kIdleTimeout,
                                    .connect_timeout = kConnectTimeout,
+                                   .drain_timeout = kDrainTimeout,
                                    .keeps_spare_connections = true,
                                    .limits_spare_connects = options.is_remote,
                                    .limits_slow_connects = true,
                                    .max_connect_burst = kMaxConnectBurst,
                                    .min_connect_interval = kMinConnectInterval};
-  if (location.origin.uses_tls) {
+  if (options.tls) {
+    client_options.tls = options.tls;
+  } else if (location.origin.uses_tls) {
     ASSIGN_OR_RETURN(client_options.tls, CreateTlsContext({.ca_file = options.ca_file}));
   }
   ASSIGN_OR_RETURN(auto commit_client, CreateHttpClient(location.origin, client_options));

@@ -25,6 +25,8 @@ struct S3StoreOptions {
   std::shared_ptr<RenewableCredentials> renewable_credentials;
   // PEM file of trusted authorities. Empty selects the system's.
   std::string ca_file;
+  // If set, replaces `ca_file`.
+  std::shared_ptr<TlsContext> tls;
   // If set, each object is written with SSE-KMS under this key, and with an S3 Bucket Key.
   std::string kms_key_id;
   // An S3 Express directory bucket lies in one zone, and each of its listings reads every key of

@@ -35,7 +35,7 @@ struct StoreRequestPlan {
   std::optional<double> immediate_hedge_count;
   // For a GET: a result of this size cancels the other attempts.
   size_t min_cancelled_bytes = SIZE_MAX;
-  // Whether `shedder` paces its first attempt too, besides hedges and repeated transfers.
+  // Whether `shedder` paces its attempts.
   bool is_optional = false;
   LoadShedder* shedder = nullptr;
   AttemptLimiter* limiter = nullptr;
@@ -119,27 +119,25 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
       }
       Result<T> result = RunHedgedAttempts(*permit);
       if (result || !IsTransient(result.error())) return result;
-      if (!IsCommit() && !plan_.limiter->TryChargeRetry()) {
+      const TimePoint failure_time = GetTime();
+      const bool has_budget = IsCommit() || plan_.limiter->TryChargeRetry();
+      if (!has_budget) {
         if (plan_.context.priority == StorePriority::kPrefetch) return result;
         delay = kMaxRetryDelay;
       }
-      const TimePoint retry_time = GetTime() + AddJitter(delay);
-      if (retry_time >= plan_.context.deadline || IsAbandoned()) return result;
-      // The token may ask for this request's buffers.
-      Future<std::monostate>().WaitForValue(
-          retry_time, has_undecided_attempt_ ? plan_.context.stop_token : std::stop_token());
-      if (IsAbandoned()) return result;
+      do {
+        const TimePoint retry_time = GetTime() + AddJitter(delay);
+        if (retry_time >= plan_.context.deadline || IsAbandoned()) return result;
+        // The token may ask for this request's buffers.
+        Future<std::monostate>().WaitForValue(
+            retry_time, has_undecided_attempt_ ? plan_.context.stop_token : std::stop_token());
+        if (IsAbandoned()) return result;
+      } while (!has_budget && !plan_.limiter->TryChargeUnbudgetedRetry(failure_time));
     }
   }
 
-  // Whether `shedder` paces the next attempt that is no hedge.
-  bool IsPaced() const {
-    return plan_.is_optional || (has_undecided_attempt_ && !IsCommit() &&
-                                 plan_.operation == StoreOperation::kGet && plan_.size_bytes);
-  }
-
   bool WaitForShedder() {
-    return !IsPaced() ||
+    return !plan_.is_optional ||
            plan_.shedder->WaitToChargeAttempt(plan_.size_bytes.value_or(0),
                                               GetTime() + GetMaxQueueingTime(plan_.context));
   }
@@ -152,6 +150,8 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     double count = plan_.immediate_hedge_count.value_or(1);
     if (congestion != kNone)
       count = congestion == kLink && count >= kMinRetainedHedgeCount ? count / 2 : 0;
+    // Early hedges would multiply the retries beyond their budget.
+    if (has_undecided_attempt_ && !IsCommit()) count = 0;
     if (plan_.immediate_hedge_count && !IsCommit()) count *= GetCpuHeadroom();
     if (const size_t rounded_count = std::lround(count); rounded_count > 0) {
       return plan_.hedge_policy->PlanHedges(plan_.size_bytes, plan_.hedge_schedule,
@@ -312,6 +312,7 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
   Completion SendAttempt(const AttemptPermit& permit, AttemptKind kind, RequestProgress& progress) {
     const TimePoint start_time = GetTime();
     const bool is_probe = kind == AttemptKind::kProbe;
+    const bool is_retry = has_undecided_attempt_;
     StoreContext context = plan_.context;
     // Not cut short by the caller's deadline: the store does the work regardless, so the attempt
     // must keep its permit, and its connection stays reusable.
@@ -320,7 +321,9 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
       progress.extends_deadline_by_upload = true;
       progress.download_stall_timeout = kDownloadStallTimeout;
     }
-    const bool is_paced = kind == AttemptKind::kFirst && IsPaced();
+    const bool is_paced = kind == AttemptKind::kFirst && plan_.is_optional;
+    // The store would answer it for nobody.
+    progress.send_deadline = std::max(plan_.context.deadline, plan_.context.upload_deadline);
     context.progress = &progress;
     context.stop_token = stop_source_.get_token();
     Transfer transfer;
@@ -353,13 +356,18 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     // The wait for a connection says nothing about the store or the link.
     const Duration store_latency =
         has_timed_out ? latency : latency - std::min(latency, progress.connection_wait);
+    // Neither does the wait for this node's CPU.
+    const Duration path_latency = store_latency - std::min(store_latency, progress.read_delay);
     plan_.limiter->ReleasePermit(permit, {has_timed_out ? StoreOutcome::kTimeout : outcome,
-                                          store_latency, size_bytes, scheduling_delay_});
-    if (IsDecided(outcome) || has_timed_out || outcome == StoreOutcome::kTimeout) {
+                                          path_latency, size_bytes, scheduling_delay_, is_retry});
+    // An attempt that got no connection has not measured the bucket.
+    if (IsDecided(outcome) ||
+        ((has_timed_out || outcome == StoreOutcome::kTimeout) && !progress.is_unsent)) {
       LoadShedder::Sample sample{
-          store_latency, {}, size_bytes, IsDecided(outcome), IsWrite(plan_.operation)};
+          path_latency, {}, size_bytes, IsDecided(outcome), IsWrite(plan_.operation)};
       if (transfer.size_bytes > 0)
-        sample.first_byte_latency = transfer.start_time - start_time - progress.connection_wait;
+        sample.first_byte_latency =
+            transfer.start_time - start_time - progress.connection_wait - progress.head_read_delay;
       if (scheduling_delay_ <= kMaxSampledSchedulingDelay) plan_.shedder->RecordSample(sample);
       if (is_paced && IsDecided(outcome))
         plan_.shedder->CorrectCharge(plan_.size_bytes.value_or(0), size_bytes);

@@ -153,11 +153,11 @@ class ScheduledStore final : public ObjectStore,
     return context.round_request_count > 0 ? HedgeSchedule::kCostly : HedgeSchedule::kEarly;
   }
 
-  // Whether the bucket's own region can keep serving without the request.
-  bool IsOptional(StoreOperation operation, bool has_size, const StoreContext& context) const {
+  // Whether every database is served without the request. A replica forwards what it lacks.
+  bool IsOptional(const StoreContext& context) const {
     if (context.priority == StorePriority::kCommit) return false;
     return context.priority == StorePriority::kBackground || context.is_bulk ||
-           (is_remote_ && operation == StoreOperation::kGet && has_size);
+           (is_remote_ && (context.is_optional || context.priority == StorePriority::kPrefetch));
   }
 
   // Copies `arguments`, because an attempt can outlive the call.
@@ -174,7 +174,7 @@ class ScheduledStore final : public ObjectStore,
   Result<T> ExecutePlan(StoreRequestPlan<T> plan) {
     plan.limiter = IsWrite(plan.operation) ? &write_limiter_ : &read_limiter_;
     plan.shedder = &load_shedder_;
-    plan.is_optional = IsOptional(plan.operation, plan.size_bytes.has_value(), plan.context);
+    plan.is_optional = IsOptional(plan.context);
     plan.monitor = &monitor_;
     plan.backend = backend_.get();
     if (plan.operation == StoreOperation::kGet && IsPartOfLongQuery(plan.context))

@@ -10,7 +10,7 @@ namespace wakedb {
 struct StoreSchedulerOptions {
   // For error messages.
   std::string bucket_name;
-  // The bucket is another region's. Reads of its layers and packs then yield to that region's own
+  // The bucket is another region's. Prefetches and optional reads then yield to that region's own
   // requests while it is slow.
   bool is_remote = false;
   // Attempts in flight, for reads and for writes. kCommit has an allowance of this size to itself.

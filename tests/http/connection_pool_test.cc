@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "http/client.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/sync.h"
@@ -314,6 +316,65 @@ TEST_F(ConnectionPoolTest, OneStalledAddressLimitsNoConnect) {
     SendRequests(2);
     SleepFor(2s);
     EXPECT_LT(SendRequests(50), 2 * kMaxWarmLatency);
+  });
+}
+
+TEST_F(ConnectionPoolTest, TimeoutKeepsItsConnectionAndDiscardsTheResponse) {
+  options_.keeps_spare_connections = false;
+  options_.drain_timeout = 1s;
+  RunWithClient([&] {
+    SendRequests(1);
+    for (const char* method : {"GET", "PUT"}) {
+      EXPECT_ERROR(client_->SendRequest({method, "/refuse"}, GetTime() + kResponseDelay / 2),
+                   ErrorCode::kOutcomeUnknown);
+      SleepFor(kResponseDelay);
+      ASSERT_OK_AND_ASSIGN(const auto response, client_->SendRequest({method, "/"}, kNoDeadline));
+      EXPECT_EQ(response.status, 200);
+    }
+    EXPECT_EQ(tls_->handshake_count, 1);
+  });
+}
+
+TEST_F(ConnectionPoolTest, ConnectionWithoutAResponseIsClosedAfterDrainTimeout) {
+  options_.keeps_spare_connections = false;
+  options_.drain_timeout = kResponseDelay / 4;
+  RunWithClient([&] {
+    SendRequests(1);
+    EXPECT_ERROR(client_->SendRequest({"GET", "/"}, GetTime() + kResponseDelay / 4),
+                 ErrorCode::kOutcomeUnknown);
+    SleepFor(kResponseDelay);
+    EXPECT_EQ(options_.connection_budget->open_count, 0);
+  });
+}
+
+TEST_F(ConnectionPoolTest, LostHandshakesDoNotDelayTheRecoveryUntilTheirTimeout) {
+  options_.connect_timeout = 1min;
+  options_.limits_slow_connects = true;
+  RunWithClient([&] {
+    SendRequests(1);
+    SleepFor(40s);
+    tls_->stall_count = SIZE_MAX;
+    TaskGroup tasks;
+    tasks.SpawnTask([&] { EXPECT_LT(SendRequests(1), 10s + 5s); });
+    SleepFor(10s);
+    tls_->stall_count = 0;
+  });
+}
+
+TEST(ReadDelayTest, ResponseThatWaitsForABusyWorkerReportsThatTime) {
+  RunOnRealRuntime({.worker_count = 1}, [] {
+    const auto respond_and_block = [](std::unique_ptr<Socket> socket) {
+      std::array<char, kKiB> request{};
+      EXPECT_OK(socket->ReadSome(request, kNoDeadline));
+      EXPECT_OK(socket->WriteBytes("HTTP/1.1 204 No Content\r\n\r\n", kNoDeadline));
+      std::this_thread::sleep_for(400ms);
+    };
+    ASSERT_OK_AND_ASSIGN(const auto server,
+                         GetRuntime().GetNetwork().Listen({"127.0.0.1", 0}, respond_and_block));
+    const auto client = CreateHttpClient({false, server->GetAddress()}).value();
+    RequestProgress progress;
+    ASSERT_OK(client->SendRequest({.target = "/", .progress = &progress}, kNoDeadline));
+    EXPECT_GT(progress.read_delay, 100ms);
   });
 }
 

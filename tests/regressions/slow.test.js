@@ -14,7 +14,6 @@ const intermittentBugIds = [
   "core-505",
   "core-506",
   "core-507",
-  "core-602",
   "fleet-502",
   "fleet-504",
   "fleet-506",

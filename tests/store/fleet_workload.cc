@@ -167,15 +167,21 @@ FleetResult RunFleetWorkload(const FleetWorkload& workload) {
     const auto bucket = CreatePopulatedBucket();
     bucket->SetProfile(workload.initial_profile.value_or(workload.profile));
     std::vector<std::shared_ptr<ObjectStore>> nodes(workload.node_count, bucket);
+    std::shared_ptr<ObjectStore> link;
     for (auto& node : nodes) {
-      if (workload.link) node = CreateLinkLimitedStore(node, *workload.link, result.timeout_count);
-      node = CreateScheduledStore(node, workload.scheduler);
+      if (workload.link && !(link && workload.shares_link))
+        link = CreateLinkLimitedStore(node, *workload.link, result.timeout_count);
+      node = CreateScheduledStore(link ? link : node, workload.scheduler);
     }
     const auto pick_node = [&]() -> ObjectStore& {
       return *nodes[GenerateRandom() % nodes.size()];
     };
 
     FleetResult initial_result;
+    if (workload.warm_up_wakes_per_second > 0) {
+      GenerateArrivals(workload.warm_up_wakes_per_second, 5s,
+                       [&] { RunWake(pick_node(), workload, initial_result); });
+    }
     FleetResult hot_result;
     TaskGroup loads;
     loads.SpawnTask([&] {

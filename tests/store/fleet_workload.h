@@ -24,6 +24,10 @@ struct FleetWorkload {
   double commits_per_second = 2000;
   // Each node's link from the store.
   std::optional<LinkOptions> link;
+  // Whether all nodes are behind one such link.
+  bool shares_link = false;
+  // A phase of 5 s at this wake rate comes first, unless it is 0.
+  double warm_up_wakes_per_second = 0;
   // A phase with another wake rate that precedes `duration`, and is excluded from the result.
   Duration initial_duration{};
   double initial_wakes_per_second = 0;

@@ -4,6 +4,7 @@
 
 #include "tests/store/shared_bucket_workload.h"
 #include "tests/store/store_test_support.h"
+#include "tests/support/forwarding_store.h"
 
 namespace wakedb {
 namespace {
@@ -88,6 +89,62 @@ TEST_F(LoadShedderTest, WritesThatAreSlowerThanReadsAreNoOverload) {
       ASSERT_FALSE(shedder_.IsShedding());
     }
   });
+}
+
+TEST_F(LoadShedderTest, RareSamplesOfAQueueDoNotBecomeTheBaseline) {
+  RunSimulation(1, [&](Simulation&) {
+    RecordSamples(100, {20ms});
+    for (int index = 0; index < 7; ++index, SleepFor(1500ms)) RecordSamples(1, {1s});
+    RecordSamples(200, {600ms});
+    EXPECT_NEAR(CountGrantedAttempts(1s), 10, 3);
+  });
+}
+
+// Each GET takes `latency`, of which its response waits `read_delay` for this node.
+struct TimedStore final : ForwardingStore {
+  Result<StoredObject> GetObject(const std::string&, std::optional<ByteRange>,
+                                 const StoreContext& context) override {
+    SleepFor(latency);
+    context.progress->read_delay = read_delay;
+    return StoredObject{};
+  }
+
+  Duration latency = 20ms;
+  Duration read_delay{};
+};
+
+// Returns the longest time that a GET took after the bucket's latency had risen to 800 ms.
+Duration MeasureSlowRemoteGets(StoreContext context, Duration read_delay) {
+  Duration max_duration{};
+  RunSimulation(1, [&](Simulation&) {
+    const auto backend = std::make_shared<TimedStore>();
+    const auto store = CreateScheduledStore(backend, {.is_remote = true});
+    TaskGroup requests;
+    for (int index = 0; index < 150; ++index, SleepFor(50ms)) {
+      if (index == 50) {
+        backend->latency = 800ms;
+        backend->read_delay = read_delay;
+      }
+      requests.SpawnTask([&] {
+        const TimePoint start_time = GetTime();
+        context.deadline = start_time + 10s;
+        std::ignore = store->GetObject("key", ByteRange{0, 1}, StoreContext(context));
+        max_duration = std::max(max_duration, GetTime() - start_time);
+      });
+    }
+    requests.JoinAll();
+    SleepFor(1min);
+  });
+  return max_duration;
+}
+
+TEST(OptionalRequestTest, OnlyOptionalReadsOfASlowRemoteBucketArePaced) {
+  EXPECT_GT(MeasureSlowRemoteGets({.is_optional = true}, 0ms), 2s);
+  EXPECT_LT(MeasureSlowRemoteGets({}, 0ms), 1500ms);
+}
+
+TEST(OptionalRequestTest, DelayOfTheNodeItselfPacesNothing) {
+  EXPECT_LT(MeasureSlowRemoteGets({.is_optional = true}, 780ms), 1500ms);
 }
 
 // A quarter of the fleet and of the link of `store_experiments shared-bucket`.

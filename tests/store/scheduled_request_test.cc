@@ -44,6 +44,37 @@ TEST(RetryTest, BudgetDelaysRetriesWhenEveryAttemptFails) {
   });
 }
 
+TEST(RetryTest, OutageGetsAFixedRateOfRetriesAndEndsAtOnce) {
+  RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
+    bucket.SetOutage(true);
+    TaskGroup requests;
+    for (int i = 0; i < 1000; ++i)
+      requests.SpawnTask([&] { EXPECT_EQ(GetText(store, "key"), "NOT_FOUND"); });
+    SleepFor(10s);
+    EXPECT_LT(bucket.GetStatistics().get_count, 2500);
+    bucket.SetOutage(false);
+    const TimePoint recovery_time = GetTime();
+    requests.JoinAll();
+    EXPECT_LT(GetTime() - recovery_time, 1s);
+  });
+}
+
+TEST(RetryTest, WriteThatGetsNoRetryStaysUndecided) {
+  RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
+    ScriptBehaviors(bucket, std::vector<RequestBehavior>(10000, {.fault = kReplyLost}));
+    TaskGroup requests;
+    for (int index = 0; index < 1000; ++index) {
+      requests.SpawnTask([&, index] {
+        EXPECT_ERROR(
+            store.PutObject(std::to_string(index), ShareBytes("value"), {}, {GetTime() + 2s}),
+            ErrorCode::kOutcomeUnknown);
+      });
+    }
+    requests.JoinAll();
+    EXPECT_LT(bucket.GetStatistics().put_count, 1500);
+  });
+}
+
 TEST(RetryTest, AttemptTimeoutGrowsUntilASlowStoreAnswers) {
   RunWithStores([](MemoryStore& bucket, ObjectStore& store) {
     ScriptBehaviors(bucket, std::vector<RequestBehavior>(100, {3s}));

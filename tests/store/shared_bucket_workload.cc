@@ -146,7 +146,8 @@ class SharedBucketFleet {
     SleepFor(workload_.warm_up_duration * index / workload_.replica_count);
     RepeatTask(1s, [&] {
       const TimePoint start_time = GetTime();
-      const StoreContext context{start_time + kRequestTimeout, kQuery, index + 1};
+      const StoreContext context{
+          .deadline = start_time + kRequestTimeout, .tenant = index + 1, .is_optional = true};
       const bool is_open = start_time < expiry_time && open_epoch_number == epoch.number;
       RecordResult(&SharedBucketPeriod::replica_reads, start_time,
                    is_open && ReadObjects(store, 1, kBlockBytes, context));
@@ -154,7 +155,7 @@ class SharedBucketFleet {
       open_epoch_number = epoch.number;
       expiry_time = {};
       if (ReadObjects(store, 2, kPackBytes,
-                      {.deadline = context.deadline, .is_steady_state = true}))
+                      {.deadline = context.deadline, .is_steady_state = true, .is_optional = true}))
         expiry_time = GetTime() + AddJitter(kReplicaLifetime);
       is_opening = false;
     });

@@ -118,8 +118,9 @@ void WakePacks::StartFetch(PackKind kind) {
   Task task = [this, self = shared_from_this(), kind] {
     // Without the pack, reads use the layers.
     if (!SkipFetch(kind))
-      std::ignore = FetchPack(
-          kind, {.deadline = GetTime() + kFetchTimeout, .is_steady_state = defers_hedges_});
+      std::ignore = FetchPack(kind, {.deadline = GetTime() + kFetchTimeout,
+                                     .is_steady_state = defers_hedges_,
+                                     .is_optional = defers_hedges_});
     FinishFetch();
   };
   GetRuntime().SpawnFiber(SelectParallelTaskWorker(), std::move(task), current_work_tag);

@@ -1,5 +1,5 @@
 // Usage: store_experiments get-hedging | put-hedging | throttling | congestion | partitions |
-// few-objects | shared-bucket | overhead
+// few-objects | shared-bucket | tls-triggers | shared-link | overhead
 
 #include <fmt/ranges.h>
 
@@ -10,6 +10,7 @@
 #include "runtime/sync.h"
 #include "store/s3_signer.h"
 #include "tests/store/shared_bucket_workload.h"
+#include "tests/store/tls_fleet_workload.h"
 #include "tests/support/forwarding_store.h"
 
 namespace wakedb {
@@ -218,6 +219,61 @@ void MeasureSharedBucket() {
   });
 }
 
+void MeasureTlsTriggers() {
+  fmt::print(
+      "| Nodes | Utilization | Trigger | Normal | Recovery, s | Failed | Handshakes | Attempts per "
+      "request |\n");
+  for (const TlsFleetWorkload& fleet :
+       std::vector<TlsFleetWorkload>{{.local_node_count = 1},
+                                     {.local_node_count = 10},
+                                     {.local_node_count = 10, .utilization = 0.25},
+                                     {.local_node_count = 60},
+                                     {.local_node_count = 11, .remote_node_count = 121}}) {
+    PrintRows<std::pair<Duration, double>>(
+        {{1s, 1}, {3s, 1}, {10s, 1}, {3s, 5}}, [&](const auto& trigger) {
+          TlsFleetWorkload workload = fleet;
+          std::tie(workload.trigger_duration, workload.load_factor) = trigger;
+          workload.duration = 20s;
+          const TlsFleetResult result = RunTlsFleetWorkload(workload);
+          const TlsFleetSecond sum = result.SumSeconds();
+          return fmt::format(
+              "| {} + {} | {} | {} s, load x {} | {} | {} | {} | {} | {:.2f} |\n",
+              fleet.local_node_count, fleet.remote_node_count, fleet.utilization,
+              ToSeconds(trigger.first), trigger.second, FormatLatency(result.normal.requests),
+              result.GetRecoverySeconds(), sum.requests.failure_count, sum.handshake_count,
+              static_cast<double>(sum.attempt_count) /
+                  static_cast<double>(sum.requests.successes.size() + sum.requests.failure_count));
+        });
+  }
+}
+
+// The link carries 150 wakes/s. The rows are of the 10 s that follow 30 s at 450 wakes/s.
+void MeasureSharedLink() {
+  fmt::print("| Nodes | Link | Wakes/s | Commit | Wake | Useful GET/s | Timeouts |\n");
+  std::vector<FleetWorkload> workloads;
+  for (const auto& [node_count, is_fair] :
+       {std::pair<size_t, bool>{1, false}, {4, false}, {11, false}, {11, true}, {40, false}}) {
+    for (const double rate : {450, 100}) {
+      workloads.push_back({.node_count = node_count,
+                           .duration = 10s,
+                           .wakes_per_second = rate,
+                           .commits_per_second = 80,
+                           .link = LinkOptions{.is_fair = is_fair},
+                           .shares_link = true,
+                           .warm_up_wakes_per_second = 50,
+                           .initial_duration = 30s,
+                           .initial_wakes_per_second = 450});
+    }
+  }
+  PrintRows(workloads, [](const FleetWorkload& workload) {
+    const FleetResult result = RunFleetWorkload(workload);
+    return fmt::format("| {} | {} | {} | {} | {} | {:.0f} | {} |\n", workload.node_count,
+                       workload.link->is_fair ? "Fair" : "FIFO", workload.wakes_per_second,
+                       FormatLatency(result.commits), FormatLatency(result.wakes),
+                       result.useful_gets_per_second, result.timeout_count);
+  });
+}
+
 void MeasureOverhead() {
   constexpr size_t kCallCount = 200000;
   for (const size_t worker_count : {1, 2, 4, 8}) {
@@ -260,12 +316,13 @@ int main(int argc, char** argv) {
       {"get-hedging", wakedb::CompareGetHedging},     {"put-hedging", wakedb::ComparePutHedging},
       {"throttling", wakedb::MeasureThrottling},      {"congestion", wakedb::MeasureCongestion},
       {"partitions", wakedb::MeasureHotPartition},    {"few-objects", wakedb::MeasureFewObjects},
-      {"shared-bucket", wakedb::MeasureSharedBucket}, {"overhead", wakedb::MeasureOverhead}};
+      {"shared-bucket", wakedb::MeasureSharedBucket}, {"overhead", wakedb::MeasureOverhead},
+      {"tls-triggers", wakedb::MeasureTlsTriggers},   {"shared-link", wakedb::MeasureSharedLink}};
   if (argc != 2 || !experiments.contains(argv[1])) {
     fmt::print(stderr,
                "usage: store_experiments "
                "get-hedging|put-hedging|throttling|congestion|partitions|few-objects|"
-               "shared-bucket|overhead\n");
+               "shared-bucket|tls-triggers|shared-link|overhead\n");
     return 2;
   }
   experiments.at(argv[1])();
