@@ -152,7 +152,7 @@ std::unexpected<Error> MakeNameInUseError(std::string_view name) {
 
 std::shared_ptr<WakePacks> Catalog::PrefetchWakePacks(const std::string& name) {
   std::shared_ptr<WakePacks> packs = node_.storage.CreateWakePacks(name);
-  packs->StartFetches(node_.GetLocalStore());
+  if (!missing_names_.FindLookupTime(name)) packs->StartFetches(node_.GetLocalStore());
   return packs;
 }
 
@@ -409,6 +409,7 @@ Result<VersionedManifest> Catalog::RegisterDatabase(const DatabaseRecord& record
         ErrorCode::kUnavailable,
         "the creation of database {} was cancelled by a timeout or a concurrent creation", name);
   }
+  missing_names_.RecordHit(name);
   if (result && is_first_database) StartCreationMarker(node_, home, record);
   if (!may_exist) return result;
   auto stored = ReadManifest(home, name, context);

@@ -5,6 +5,7 @@
 
 #include "database/common/hint_cache.h"
 #include "database/common/location_publisher.h"
+#include "database/common/missing_name_limiter.h"
 #include "database/common/node_context.h"
 #include "database/common/round_counts.h"
 #include "storage/database_record.h"
@@ -36,7 +37,7 @@ class Catalog {
   void RefreshLocationHint(const std::string& name);
 
   // Starts to fetch the wake packs from the local bucket. Those of another bucket must wait for the
-  // manifest, which may not allow this region.
+  // manifest, which may not allow this region. So must those of a name that was just missing.
   std::shared_ptr<WakePacks> PrefetchWakePacks(const std::string& name);
 
   // Stores the record that must precede every other object of a new database.
@@ -59,6 +60,8 @@ class Catalog {
   // M4. Finishes that in the background, once for each relocation that this node sees.
   void FinishPastRelocation(const std::string& name, const Manifest& manifest);
 
+  MissingNameLimiter& GetMissingNames() { return missing_names_; }
+
   void InvalidateLocation(const std::string& name) { remote_homes_.EraseHint(name); }
 
  private:
@@ -71,6 +74,7 @@ class Catalog {
   const NodeContext& node_;
   HintCache<ObjectStore*> remote_homes_;
   HintCache<StorageId> finished_relocations_;
+  MissingNameLimiter missing_names_;
   LocationPublisher publisher_{node_};
 };
 

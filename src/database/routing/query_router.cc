@@ -77,6 +77,12 @@ WakeIntent GetWakeIntent(const ActiveQuery& query) {
   return CommitsWrite(query.request.program) ? WakeIntent::kCommit : WakeIntent::kTransaction;
 }
 
+// Leaves half of the query's remaining time for the lookup.
+void WaitForMissingName(const ActiveQuery& query, TimePoint end_time) {
+  const TimePoint now = GetTime();
+  if (end_time > now) SleepUntil(std::min(end_time, now + (query.deadline - now) / 2));
+}
+
 void AddRoutingRounds(const ActiveQuery& query, QueryTiming& timing) {
   timing.store_round_count += query.routing_rounds.store_count;
   timing.cross_region_round_count += query.routing_rounds.cross_region_count;
@@ -445,16 +451,27 @@ Result<QueryOutcome> QueryRouter::DispatchAdmittedQuery(const ActiveQuery& query
 Result<QueryOutcome> QueryRouter::DispatchByManifest(const ActiveQuery& query,
                                                      bool may_use_replica) {
   const std::string& name = query.envelope.database_name;
+  MissingNameLimiter& missing_names = catalog_.GetMissingNames();
+  const std::optional<TimePoint> lookup_time = missing_names.FindLookupTime(name);
+  if (lookup_time) WaitForMissingName(query, *lookup_time);
   ASSIGN_OR_RETURN(std::shared_ptr<void> permit, admission_.ChargeWaitingQuery(name));
   const TimePoint start_time = GetTime();
   InvalidateRoute(name);
   using enum PrimaryResolver::Requester;
   // After a failed attempt elsewhere, a wake may wait for its admission as long as a new one.
   const bool is_unrouted = query.envelope.route.may_use_hint;
-  Result<PrimaryLocation> location =
-      resolver_.ResolvePrimary(name, is_unrouted ? kUnroutedQuery : kQuery, query.deadline,
-                               is_unrouted ? query.arrival_time : start_time, GetWakeIntent(query));
-  if (location) query.routing_rounds += location->manifest_rounds;
+  Result<PrimaryLocation> location = resolver_.ResolvePrimary(
+      name, is_unrouted ? kUnroutedQuery : kQuery, query.deadline,
+      is_unrouted && !lookup_time ? query.arrival_time : start_time, GetWakeIntent(query));
+  if (location.HasError(ErrorCode::kNotFound)) {
+    const TimePoint next_lookup_time = missing_names.RecordMiss(name);
+    permit.reset();
+    // This also slows down a client that never repeats a name.
+    if (!lookup_time) WaitForMissingName(query, next_lookup_time);
+  } else if (location) {
+    if (lookup_time) missing_names.RecordHit(name);
+    query.routing_rounds += location->manifest_rounds;
+  }
   if (location && location->local_primary) {
     const WorkScope scope(WorkClass::kWake);
     const Duration wake_time = GetTime() - start_time;
