@@ -20,6 +20,7 @@ Each entry records one design decision: the problem, the options that were tried
 - [A wake in one round trip](one-round-wake.md)
 - [An interactive transaction that wakes its database](first-transaction.md)
 - [Membership and failure detection](membership.md)
+- [Deposing only nodes that have failed](false-takeovers.md)
 - [Reads on a store that is slower than the lease](slow-store.md)
 - [A node that writes heartbeats but cannot serve](resignation.md)
 - [Requests during the outage of one bucket](unreachable-bucket.md)

@@ -68,6 +68,6 @@ Before the later rounds probed on all nodes at once, the row for 1 s had 7.3 and
 
 ## Limits
 
-- The probes have the prefix `cluster/probes/`, so they miss a fault of one real prefix.
+- The probes have the prefix `cluster/probes/`, so they missed a fault of one real prefix. They now [test that too](false-takeovers.md#faults-of-one-key-prefix).
 - A path that refuses under half of the requests raises no suspicion. Retries hide most of that.
 - A region of two nodes cannot tell which end of a slow link is faulty, so neither resigns.

@@ -40,4 +40,4 @@ The slower seconds are probably those in which the first attempts still timed ou
 
 ## Limits
 
-Above 2 s per request nodes write no heartbeats, so a node that fails meanwhile is not taken over. Above 5 s reads fail.
+Above 5 s per request reads fail. Heartbeats failed above 2 s, until [their timeouts followed the store](false-takeovers.md#a-store-that-takes-over-2-s).

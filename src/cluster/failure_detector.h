@@ -28,8 +28,12 @@ struct Member {
   bool is_clock_ahead = false;
   // False while only an old heartbeat shows that the node exists.
   bool is_verified = false;
-  // The store showed `heartbeat` unchanged for too long. Any newer one revokes this.
+  // The store showed `heartbeat` unchanged for too long, to any node. The cause may be an outage of
+  // its bucket. Any newer heartbeat revokes this and `has_failed`.
   bool has_stopped = false;
+  // The stop is its own fault: a node of its region has written heartbeats meanwhile. For a member
+  // of another region, it also suffices that it answers no probe, or that its region is lost.
+  bool has_failed = false;
 
   // The first and the last of consecutive store reads that returned `heartbeat`.
   std::optional<TimePoint> first_read_time;
@@ -46,13 +50,15 @@ struct Member {
   // pause of this process is not attributed to the member.
   Duration answer_silence{};
   Duration probe_silence = 1h;
+  // The part of `answer_silence` that an outage of this node may explain.
+  Duration silence_in_outage{};
   // Of its last answer.
   Duration round_trip{};
   // The heartbeat's sequence when the port began to refuse connections.
   std::optional<uint64_t> refusal_sequence;
 
   bool HasResigned() const { return resignation_sequence % 2 == 1; }
-  bool HasEnded() const { return has_stopped || state == NodeState::kDown; }
+  bool HasEnded() const { return has_failed || state == NodeState::kDown; }
 };
 
 // Decides which nodes are down, from heartbeats and probes. It does no I/O and is not thread-safe.
@@ -67,8 +73,10 @@ class FailureDetector {
   Member* RecordHeartbeat(const Heartbeat& heartbeat);
   void RecordLocalWrite(const Heartbeat& heartbeat);
   void RecordAnswer(Member& member, Duration round_trip) const;
-  // Records a store read. Returns true if it is the one that shows that the heartbeat has stopped.
+  // Records a store read. Returns true if it shows a stop that the other nodes must learn of.
   bool RecordRead(std::string_view node_id, const Result<Heartbeat>& result, TimePoint start_time);
+  // Records a node's announcement that `heartbeat` has stopped.
+  void RecordAnnouncedStop(const Heartbeat& heartbeat, std::string_view sender_region);
   // Advances the silence counters by one tick and erases nodes that ended long ago.
   void RecordTick();
   Duration GetTickInterval() const { return options_.heartbeat_interval / 4; }
@@ -78,6 +86,8 @@ class FailureDetector {
   bool NeedsProbes(const Member& member) const;
   // Whether the node has ended or its region agrees that it is unreachable.
   bool IsDown(const Member& member) const;
+  // See Membership::IsUnreachable().
+  bool IsUnreachable(const Member& member) const;
   // Whether the node is not down yet, but answers no probe or refuses connections.
   bool IsUnresponsive(const Member& member) const;
   // See Membership::IsReplaceable().
@@ -100,6 +110,12 @@ class FailureDetector {
  private:
   Duration GetReadInterval(const Member& member) const;
   bool IsSilent(const Member& member) const;
+  bool AnswersProbes(const Member& member) const;
+  // Whether it is in another region, whose heartbeats have all stopped while a failover offer shows
+  // that its bucket accepts writes.
+  bool IsInLostRegion(const Member& member) const;
+  // `failure_timeout`, or three periods of this node's heartbeats on a store that is slower.
+  Duration GetWriteTimeout() const;
   // A read that starts at this time and shows no change means that the heartbeat has stopped.
   TimePoint GetStopTime(const Member& member) const;
   Duration GetLocalWriteAge() const;
@@ -110,6 +126,13 @@ class FailureDetector {
   MemberMap members_;
   // When a write of this node's heartbeat last finished late.
   TimePoint late_write_time_;
+  // The time between this node's last two heartbeats.
+  Duration last_write_gap_{};
+  // The recent time between them. A single gap is an outage or a pause, and does not raise it.
+  Duration write_period_{};
+  // The least time for a verdict on a member that answers. Late writes of this node raise it and
+  // punctual ones lower it, because a bucket that loses many writes can lose all of one node's.
+  Duration min_stop_duration_{};
 };
 
 }  // namespace wakedb

@@ -3,10 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
+#include "store/store_monitor.h"
 
 namespace wakedb {
 
 constexpr int kMaxAttemptsPerInterval = 4;
+
+Duration GetMaxHeartbeatTimeout(ObjectStore& store, Duration failure_timeout) {
+  const StoreMonitor* const monitor = store.GetMonitor();
+  return monitor ? std::max(failure_timeout, monitor->GetBaseTimeout()) : failure_timeout;
+}
 
 HeartbeatWriter::HeartbeatWriter(ObjectStore& store, const NodeInfo& node,
                                  const MembershipOptions& options,
@@ -84,7 +90,8 @@ Status HeartbeatWriter::PublishChange(const std::function<void(Heartbeat&)>& cha
 Status HeartbeatWriter::WriteHeartbeat() {
   if (!condition_) {
     // A stalled request is abandoned early, but a uniformly slow store gets longer timeouts.
-    request_timeout_ = std::min(2 * request_timeout_, options_.failure_timeout);
+    request_timeout_ =
+        std::min(2 * request_timeout_, GetMaxHeartbeatTimeout(store_, options_.failure_timeout));
     RETURN_IF_ERROR(ReadCondition());
   }
   std::unique_lock lock(mutex_);

@@ -13,6 +13,10 @@ inline std::string MakeHeartbeatKey(std::string_view region, std::string_view no
   return fmt::format("{}{}/{}", kHeartbeatPrefix, region, node_id);
 }
 
+// The longest timeout of a request for a heartbeat. It exceeds `failure_timeout` only while `store`
+// answers slowly, so a request that an outage has dropped does not delay the recovery.
+Duration GetMaxHeartbeatTimeout(ObjectStore& store, Duration failure_timeout);
+
 // What a node observes of the peer network.
 struct ReachabilityReport {
   // Incarnations in its region that have answered no probe for the failure timeout.
@@ -23,9 +27,12 @@ struct ReachabilityReport {
   uint32_t prober_count = 0;
   // Incarnations in its region whose last answer took over a heartbeat interval.
   std::vector<UniqueId> slow_nodes;
+  // One of `silent_nodes` has not answered since a gap in this node's own heartbeats.
+  bool follows_outage = false;
 
   WAKEDB_FIELDS(silent_nodes, refusing_nodes, prober_count)
   WAKEDB_FIELDS_V4(slow_nodes)
+  WAKEDB_FIELDS_V5(follows_outage)
 };
 
 struct Heartbeat {

@@ -94,8 +94,10 @@ Result<bool> HasRegionHeartbeat(const RegionalStores& stores, std::string_view r
 
 Status HeartbeatReader::ReadHeartbeat(std::string_view region, std::string_view node_id) {
   const TimePoint start_time = GetTime();
-  const Result<Heartbeat> result = FetchHeartbeat(
-      stores_.GetStore(region), MakeHeartbeatKey(region, node_id), start_time + request_timeout_);
+  ObjectStore& store = stores_.GetStore(region);
+  const Result<Heartbeat> result =
+      FetchHeartbeat(store, MakeHeartbeatKey(region, node_id),
+                     start_time + GetMaxHeartbeatTimeout(store, request_timeout_));
   handle_result_(node_id, result, start_time);
   RETURN_IF_ERROR(result);
   return {};

@@ -12,7 +12,7 @@ struct MembershipMessage {
   // The sender's newest stored heartbeat.
   Heartbeat heartbeat;
   NodeState state = NodeState::kActive;
-  // Another node's heartbeat that the sender has just seen stop.
+  // A heartbeat that the sender has just seen stop, or else one that FindFailedHeartbeat() returns.
   std::optional<Heartbeat> stopped_heartbeat;
   NodeLoad load;
   std::optional<SlotNumber> next_slot;
@@ -28,6 +28,17 @@ struct MembershipMessage {
   WAKEDB_FIELDS_V4(wall_time, is_clock_ahead, resignation_sequence)
 };
 
+// A node that still answers repeats its region's verdict to the nodes that have missed it, and is
+// told again if it has missed it itself.
+std::optional<Heartbeat> FindFailedHeartbeat(FailureDetector& detector, const NodeInfo& recipient) {
+  const Member& local = detector.GetLocalMember();
+  if (local.has_failed) return local.heartbeat;
+  const Member* const peer = detector.FindIncarnation(recipient);
+  if (peer != nullptr && peer->has_failed && recipient.region == local.node->region)
+    return peer->heartbeat;
+  return std::nullopt;
+}
+
 }  // namespace
 
 Result<std::string> MemberMessenger::HandleRequest(std::string_view request) {
@@ -40,8 +51,10 @@ std::string MemberMessenger::EncodeMessage(const NodeInfo& recipient,
   const auto lock = view_.Lock();
   const Member& member = view_.GetDetector().GetLocalMember();
   return SerializeValue(
-      MembershipMessage{member.heartbeat, member.state, stopped_heartbeat, member.load,
-                        get_next_slot_(), options_.failure_timeout, GetWallTime(),
+      MembershipMessage{member.heartbeat, member.state,
+                        stopped_heartbeat ? stopped_heartbeat
+                                          : FindFailedHeartbeat(view_.GetDetector(), recipient),
+                        member.load, get_next_slot_(), options_.failure_timeout, GetWallTime(),
                         member.is_clock_ahead, member.resignation_sequence},
       view_.IsOutdated(recipient) ? FormatLevel::kOldestPeer : view_.GetFormatLevel());
 }
@@ -75,12 +88,8 @@ Result<NodeInfo> MemberMessenger::HandleMessage(std::string_view bytes,
       sender->probe_silence = 0s;
     }
   }
-  if (const auto& stopped = message.stopped_heartbeat) {
-    Member* member = detector.RecordHeartbeat(*stopped);
-    if (member != nullptr && member->heartbeat.sequence == stopped->sequence) {
-      member->has_stopped = true;
-    }
-  }
+  if (message.stopped_heartbeat)
+    detector.RecordAnnouncedStop(*message.stopped_heartbeat, message.heartbeat.node.region);
   if (!is_routine) view_.RefreshConclusions();  // Otherwise the next tick does it.
   return std::move(message.heartbeat.node);
 }

@@ -156,7 +156,7 @@ class HeartbeatMembership final : public Membership {
   bool IsUnreachable(std::string_view node_id) override {
     const auto lock = view_.Lock();
     const Member* member = detector_.FindMember(node_id);
-    return member != nullptr && member->answer_silence >= options_.failure_timeout;
+    return member != nullptr && detector_.IsUnreachable(*member);
   }
 
   bool HasFaultyLinks() override {

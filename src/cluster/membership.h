@@ -114,8 +114,8 @@ class Membership {
 
   // Takeover policy: whether the node's heartbeat has stopped, or a heartbeat read during this call
   // no longer names `stream_id` or shows a resignation, or its region agrees that it is
-  // unreachable. False if unknown. A stop does not count during a write outage of the bucket of
-  // this node's own region. Makes no request while the view shows the node alive with that stream.
+  // unreachable. False if unknown. A stop does not count while a write outage of the node's bucket
+  // may explain it. Makes no request while the view shows the node alive with that stream.
   virtual bool IsStreamAbandoned(std::string_view region, std::string_view node_id,
                                  StreamId stream_id, TimePoint deadline) = 0;
 
@@ -129,7 +129,7 @@ class Membership {
   // it is unreachable, or its heartbeat has stopped while that of one of them advances. False
   // during an outage of the region's bucket.
   virtual bool IsReplaceable(std::string_view node_id) = 0;
-  // Whether it has answered no probe of this node for the failure timeout.
+  // Whether it has answered no probe for the failure timeout, while this node wrote heartbeats.
   virtual bool IsUnreachable(std::string_view node_id) = 0;
 
   // Whether this node is one of the few whose absence leaves its region without a broken or slow

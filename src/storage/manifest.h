@@ -23,9 +23,13 @@ struct Owner {
   std::string region;
   StreamId stream_id;
   SlotNumber start_slot = 0;
+  // The primary region at the claim, if that was not `region`. The owner then releases the
+  // database by itself once that region has a node.
+  std::string substituted_region;
 
   bool operator==(const Owner&) const = default;
   WAKEDB_FIELDS(node_id, region, stream_id, start_slot)
+  WAKEDB_FIELDS_V5(substituted_region)
 };
 
 // The destination of a frozen manifest (M2).

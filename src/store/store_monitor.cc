@@ -42,9 +42,9 @@ void StoreMonitor::RecordAttempt(const MonitoredAttempt& attempt) {
     return;
   }
   if (!attempt.is_answered || (is_small && attempt.request_age > kSlowRequestAge)) {
-    AddToScore(attempt, 1);
+    AddToScores(attempt, 1);
   } else if (has_impairments_) {
-    AddToScore(attempt, -1);
+    AddToScores(attempt, -1);
   }
 }
 
@@ -54,13 +54,18 @@ void StoreMonitor::RecordLatency(Duration latency) {
     mean_latency_ = mean + (latency - mean) / kLatencySmoothing;
 }
 
-void StoreMonitor::AddToScore(const MonitoredAttempt& attempt, int amount) {
-  const std::pair name(std::string(GetObjectKind(attempt.key)), IsWrite(attempt.operation));
+void StoreMonitor::AddToScores(const MonitoredAttempt& attempt, int amount) {
+  const std::string_view kind = GetObjectKind(attempt.key);
   const std::lock_guard lock(mutex_);
-  Impairment& impairment = impairments_[name];
-  impairment = {std::min(impairment.score + amount, kMaxScore),
-                std::min(impairment.start_time, GetTime() - attempt.request_age), GetTime()};
-  if (impairment.score <= 0) impairments_.erase(name);
+  const auto add_to_score = [&](std::string_view kind_or_prefix) {
+    const std::pair name(std::string(kind_or_prefix), IsWrite(attempt.operation));
+    Impairment& impairment = impairments_[name];
+    impairment = {std::min(impairment.score + amount, kMaxScore),
+                  std::min(impairment.start_time, GetTime() - attempt.request_age), GetTime()};
+    if (impairment.score <= 0) impairments_.erase(name);
+  };
+  add_to_score(kind);
+  if (attempt.key.find('/') == 1) add_to_score(attempt.key.substr(0, 2 + kind.size()));
   has_impairments_ = !impairments_.empty();
 }
 

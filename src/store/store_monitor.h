@@ -30,7 +30,8 @@ class StoreMonitor {
   Duration GetBaseTimeout() const;
 
   // Returns the kinds of object, such as "log", for which most recent reads or most recent writes
-  // were slow or failed. The cause may be the bucket, the path or this node's load.
+  // were slow or failed, and also such prefixes of one partition, such as "7/log". The cause may be
+  // the bucket, the path or this node's load.
   std::vector<std::string> ListImpairedKinds();
   uint64_t GetFailedProbeAttemptCount() const { return failed_probe_attempt_count_; }
 
@@ -55,7 +56,7 @@ class StoreMonitor {
     reachability_.compare_exchange_strong(expected, next);
   }
   void RecordLatency(Duration latency);
-  void AddToScore(const MonitoredAttempt& attempt, int amount);
+  void AddToScores(const MonitoredAttempt& attempt, int amount);
 
   // Of small requests. Concurrent updates may lose a sample.
   std::atomic<Duration> mean_latency_{};
@@ -63,7 +64,7 @@ class StoreMonitor {
   std::atomic<Reachability> reachability_ = Reachability::kReachable;
   std::atomic<bool> has_impairments_ = false;
   std::mutex mutex_;
-  // By kind, and whether it is for writes.
+  // By kind or prefix, and whether it is for writes.
   std::map<std::pair<std::string, bool>, Impairment> impairments_;
 };
 

@@ -319,10 +319,14 @@ auto MakeHeartbeatStall(bool is_peer_writing) {
 
 TEST(Membership, StoppedNodeIsReplaceableOnlyWhileAnotherNodeOfItsRegionWrites) {
   RunSeeds("aab", [](TestCluster& cluster) {
+    bool has_failed_alone = false;
     for (const bool is_peer_writing : {false, true, false}) {
       cluster.store->SetInterceptor(MakeHeartbeatStall(is_peer_writing));
       SleepFor(15s);
-      EXPECT_TRUE(cluster.nodes[2].IsStreamAbandoned(cluster.nodes[0]));
+      has_failed_alone |= is_peer_writing;
+      EXPECT_TRUE(cluster.nodes[2].RunInProcess(
+          [&](TimePoint) { return cluster.nodes[2].membership->HasHeartbeatStopped("node0"); }));
+      EXPECT_EQ(cluster.nodes[2].IsStreamAbandoned(cluster.nodes[0]), has_failed_alone);
       for (const TestNode& node : cluster.nodes) {
         const auto verdicts = node.RunInProcess([&](TimePoint) {
           return std::tuple(node.membership->IsReplaceable("node0"),

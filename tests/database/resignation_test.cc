@@ -4,56 +4,14 @@
 #include <set>
 
 #include "cluster/faulty_links.h"
+#include "tests/database/faulty_path.h"
 #include "tests/database/fleet_load.h"
-#include "tests/support/forwarding_store.h"
 
 namespace wakedb {
 namespace {
 
 constexpr size_t kDatabaseCount = 18;
 constexpr Duration kRecoveryTarget = 10s;
-
-// Returns an error for an attempt that must not reach the bucket, and may suspend.
-using PathFault = std::function<Status(bool is_write, std::string_view key, size_t size_bytes,
-                                       TimePoint deadline)>;
-
-class FaultyPath final : public ForwardingStore {
- public:
-  FaultyPath(std::shared_ptr<ObjectStore> backend, const PathFault& fault)
-      : ForwardingStore(std::move(backend)), fault_(fault) {}
-
-  Result<StoredObject> GetObject(const std::string& key, std::optional<ByteRange> range,
-                                 const StoreContext& context) override {
-    if (const PathFault fault = fault_) RETURN_IF_ERROR(fault(false, key, 0, context.deadline));
-    return ForwardingStore::GetObject(key, range, context);
-  }
-  Result<std::string> PutObject(const std::string& key, SharedBytes bytes,
-                                const PutCondition& condition,
-                                const StoreContext& context) override {
-    if (const PathFault fault = fault_)
-      RETURN_IF_ERROR(fault(true, key, bytes->size(), context.deadline));
-    return ForwardingStore::PutObject(key, bytes, condition, context);
-  }
-
- private:
-  const PathFault& fault_;
-};
-
-PathFault RefuseIf(const std::function<bool(bool is_write, std::string_view key)>& is_refused,
-                   ErrorCode code = ErrorCode::kOverloaded) {
-  return [=](bool is_write, std::string_view key, size_t, TimePoint) -> Status {
-    SleepFor(5ms);
-    if (!is_refused(is_write, key)) return {};
-    return MakeError(code, "{} was refused", key);
-  };
-}
-
-PathFault DelayBy(Duration delay) {
-  return [=](bool, std::string_view, size_t, TimePoint) {
-    SleepFor(delay);
-    return Status();
-  };
-}
 
 bool IsDataWrite(bool is_write, std::string_view key) {
   return is_write && !key.starts_with("nodes/");
@@ -64,6 +22,12 @@ const std::map<std::string, PathFault> kFaults = {
     {"RefusedLogWrites", RefuseIf([](bool is_write, std::string_view key) {
        return is_write && key.contains("/log/");
      })},
+    {"DeniedLogPrefixes",
+     RefuseIf([](bool is_write,
+                 std::string_view key) { return is_write && key.substr(1).starts_with("/log/"); },
+              ErrorCode::kPermissionDenied)},
+    {"RefusedPartition",
+     RefuseIf([](bool, std::string_view key) { return key.starts_with("7/"); })},
     {"RefusedReads", RefuseIf([](bool is_write, std::string_view) { return !is_write; })},
     {"MostWritesRefused", RefuseIf([](bool is_write, std::string_view key) {
        return IsDataWrite(is_write, key) && GenerateRandom() % 20 != 0;
@@ -213,6 +177,22 @@ TEST_F(Resignation, ShortFaultCausesNoTakeover) {
     EXPECT_EQ(WatchReadiness(cluster, load, 15s), std::set<std::string>());
     EXPECT_EQ(load.GetFailureCount(), 0);
   });
+}
+
+TEST_F(Resignation, NodeThatLacksCpuTimeDoesNotBlameItsPaths) {
+  for (const Duration pause : {300ms, 450ms, 600ms}) {
+    RunWithLoad(3, [&](TestCluster& cluster, FleetLoad& load) {
+      // Each store request then spans two pauses.
+      for (auto& [node_id, fault] : faults_) fault = DelayBy(15ms);
+      for (const TimePoint end_time = GetTime() + 1min; GetTime() < end_time; SleepFor(10ms)) {
+        ASSERT_TRUE(load.IsReady("us-0")) << pause / 1ms << " ms";
+        cluster.GetProcess("us-0").SetPaused(true);
+        SleepFor(pause);
+        cluster.GetProcess("us-0").SetPaused(false);
+      }
+      EXPECT_EQ(load.GetOwnerChangeCount(), 0);
+    });
+  }
 }
 
 TEST_F(Resignation, NodeThatSomePeersCannotReachIsReplaced) {

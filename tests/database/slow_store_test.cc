@@ -46,6 +46,34 @@ TEST_P(SlowStore, ServesEveryReadWithinTwoRequestsAndDeposesNoNode) {
   });
 }
 
+TEST_P(SlowStore, FailedNodeIsTakenOver) {
+  const Duration delay = GetParam();
+  for (const bool is_paused : {false, true}) {
+    TestClusterOptions options{.regions = {"us", "eu"}};
+    options.database.slow_query_threshold = 0s;
+    RunWithCluster(options, [&](TestCluster& cluster) {
+      const std::string owner_id = cluster.CreateItemsDatabase("us-0").value().response.node_id;
+      ASSERT_OK(cluster.ExecuteSql(owner_id, {kInsertItem}));
+      cluster.GetBucket("us").SetInterceptor(
+          [&](const auto&, RequestBehavior& behavior) { behavior.first_byte_delay += delay; });
+      SleepFor(20s);
+      if (is_paused) {
+        cluster.GetProcess(owner_id).SetPaused(true);
+      } else {
+        cluster.KillNode(owner_id);
+      }
+      // A takeover has about 16 serial requests.
+      const TimePoint deadline = GetTime() + 5s + 25 * delay;
+      Result<QueryResult> result;
+      do {
+        result = cluster.ExecuteSql(cluster.GetOtherNodeId(owner_id), {kCountItems});
+      } while (!result && GetTime() < deadline);
+      ASSERT_OK(result);
+      EXPECT_EQ(result->GetInteger(), 1);
+    });
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Delays, SlowStore, testing::Values(1s, 1500ms, 3s),
                          [](const auto& info) { return fmt::format("{}ms", info.param / 1ms); });
 

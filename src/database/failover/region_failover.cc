@@ -54,7 +54,8 @@ void RegionFailover::RefreshRegions() {
   std::set<std::string> live_names;
   for (const NodeStatus& status : node_.membership.ListNodes()) {
     regions_.try_emplace(status.node->region);
-    if (status.state != NodeState::kDown) live_names.insert(status.node->region);
+    if (status.state != NodeState::kDown && !node_.membership.HasHeartbeatStopped(status.node->id))
+      live_names.insert(status.node->region);
   }
   for (const std::string& name : node_.membership.ListDiscoveredRegions())
     regions_.try_emplace(name);

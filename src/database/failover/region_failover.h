@@ -30,7 +30,7 @@ class RegionFailover {
 
  private:
   struct Region {
-    // Since when it has had a node that is not down.
+    // Since when it has had a node that is not down and writes heartbeats.
     std::optional<TimePoint> live_time;
     bool is_observed = false;
     // Confirmed while it is dead.

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "base/metrics.h"
+#include "database/failover/path_prober.h"
 #include "database/failover/resignation_policy.h"
-#include "store/store_monitor.h"
 
 namespace wakedb {
 namespace {
@@ -20,18 +20,38 @@ constexpr Duration kReferenceProbeTimeout = 1s;
 // only some requests of all nodes would otherwise make the unluckiest one resign. One failure can
 // be an ordinary stall, and must not delay the resignation of another node.
 constexpr Duration kDisqualificationTime = 10s;
+// A probe has a few serial steps, so it can time out if each waits longer than this for a CPU.
+constexpr Duration kMaxSchedulingDelay = kMinProbeTimeout / 5;
+constexpr Duration kSchedulingSampleInterval = 20ms;
+
+// Returns the longest time by which the caller's worker was late for a timer during `action`.
+Duration MeasureSchedulingDelay(const std::function<void()>& action) {
+  Future<std::monostate> finished;
+  Duration delay{};
+  TaskGroup sampler;
+  sampler.SpawnTask([&] {
+    for (bool is_finished = false; !is_finished;) {
+      const TimePoint due_time = GetTime() + kSchedulingSampleInterval;
+      is_finished = finished.WaitForValue(due_time) != nullptr;
+      delay = std::max(delay, GetTime() - due_time);
+    }
+  });
+  action();
+  finished.SetValue({});
+  sampler.JoinAll();
+  return delay;
+}
 
 class ResignationMonitor {
  public:
   ResignationMonitor(const NodeContext& node, PrimaryManager& primaries)
       : node_(node), primaries_(primaries) {}
 
-  // The request is a kind of object, and the response the latency of this node's probe.
-  Result<std::string> HandleProbeRequest(std::string_view kind) {
-    RETURN_IF_ERROR(ValidateName("object kind", kind));
+  // The request is a target of PathProber, and the response the latency of this node's probe.
+  Result<std::string> HandleProbeRequest(std::string_view target) {
     if (GetTime() < qualification_time_.load())
       return MakeError(ErrorCode::kUnavailable, "a recent probe of the store has failed");
-    const Result<Duration> latency = ProbeLocalStore(kind, kReferenceProbeTimeout);
+    const Result<Duration> latency = prober_.ProbeTarget(target, kReferenceProbeTimeout);
     if (const TimePoint now = GetTime();
         !latency && failure_time_.exchange(now) > now - kDisqualificationTime) {
       qualification_time_ = now + kDisqualificationTime;
@@ -43,14 +63,12 @@ class ResignationMonitor {
   void RunRounds() {
     for (TimePoint due_time = GetTime();; due_time = std::max(due_time, GetTime())) {
       SleepUntil(due_time += kRoundInterval);
-      // A node that was paused or lacks CPU time would blame its paths.
-      const bool is_late = GetTime() - due_time > kRoundInterval / 2;
-      if (node_.GetFormatLevel() >= FormatLevel::kV4) RunRound(is_late);
+      if (node_.GetFormatLevel() >= FormatLevel::kV4) RunRound(GetTime() - due_time);
     }
   }
 
  private:
-  void RunRound(bool is_late) {
+  void RunRound(Duration start_delay) {
     HealthRound round;
     std::vector<NodeRef> peers;
     for (const NodeStatus& status : node_.membership.ListNodes()) {
@@ -62,50 +80,52 @@ class ResignationMonitor {
       round.serving_peer_count += status.IsServing();
     }
     round.peer_count = peers.size();
-    Status health;
-    if (!is_late) health = CheckPaths(peers);
+    // A node that is paused or lacks CPU time would blame its paths.
+    const Status health = start_delay > kMaxSchedulingDelay ? Status() : CheckPaths(peers);
     round.is_faulty = !health;
     const bool had_resigned = policy_.HasResigned();
     policy_.RecordRound(round, GetTime());
     if (policy_.HasResigned() != had_resigned) PublishChange(health);
-    if (!policy_.SuspectsFault()) suspected_kind_.clear();
+    if (!policy_.SuspectsFault()) suspected_target_.clear();
     if (policy_.HasResigned()) StopStreams();
   }
 
   Status CheckPaths(const std::vector<NodeRef>& peers) {
     if (node_.membership.HasFaultyLinks())
       return MakeError(ErrorCode::kUnavailable, "links to nodes of its region are broken or slow");
-    if (policy_.HasResigned()) {
-      if (!suspected_kind_.empty()) RETURN_IF_ERROR(ProbeLocalStore(suspected_kind_, timeout_));
-      return {};
+    const bool is_new_suspicion = suspected_target_.empty();
+    if (is_new_suspicion) {
+      const auto targets = prober_.ListImpairedTargets(node_.GetFormatLevel() >= FormatLevel::kV5);
+      if (policy_.HasResigned() || targets.empty()) return {};
+      suspected_target_ = targets[++suspicion_count_ % targets.size()];
     }
-    if (suspected_kind_.empty()) {
-      StoreMonitor* const monitor = node_.GetLocalStore().GetMonitor();
-      const auto kinds = monitor ? monitor->ListImpairedKinds() : std::vector<std::string>();
-      if (kinds.empty()) return {};
-      suspected_kind_ = kinds[++suspicion_count_ % kinds.size()];
-      return StartComparison(peers);
-    }
-    return RepeatComparison(peers);
+    Status health;
+    const Duration scheduling_delay = MeasureSchedulingDelay(
+        [&] { health = is_new_suspicion ? StartComparison(peers) : RepeatComparison(peers); });
+    return scheduling_delay > kMaxSchedulingDelay ? Status() : health;
   }
 
   Status StartComparison(const std::vector<NodeRef>& peers) {
     const std::optional<Duration> reference = MeasureReferenceLatency(peers, kNoDeadline);
     if (!reference) {
-      suspected_kind_.clear();
+      suspected_target_.clear();
       return {};
     }
     timeout_ = std::max(kMinProbeTimeout, kMaxLatencyRatio * *reference);
-    RETURN_IF_ERROR(ProbeLocalStore(suspected_kind_, timeout_));
+    RETURN_IF_ERROR(prober_.ProbeTarget(suspected_target_, timeout_));
     return {};
   }
 
-  // The timeout is known, so all nodes probe at once.
+  // The timeout is known, so all nodes probe at once. A node that has resigned needs no reference.
   Status RepeatComparison(const std::vector<NodeRef>& peers) {
+    if (policy_.HasResigned()) {
+      RETURN_IF_ERROR(prober_.ProbeTarget(suspected_target_, timeout_));
+      return {};
+    }
     std::optional<Duration> reference;
     TaskGroup group;
     group.SpawnTask([&] { reference = MeasureReferenceLatency(peers, GetTime() + timeout_); });
-    const Result<Duration> latency = ProbeLocalStore(suspected_kind_, timeout_);
+    const Result<Duration> latency = prober_.ProbeTarget(suspected_target_, timeout_);
     group.JoinAll();
     if (!reference || 2 * *reference > timeout_) return {};
     timeout_ = std::clamp(kMaxLatencyRatio * *reference, kMinProbeTimeout, timeout_);
@@ -128,8 +148,8 @@ class ResignationMonitor {
     answers->missing_count = peers.size() / 2 + 1;
     answers->pending_count = peers.size();
     for (const NodeRef& peer : peers) {
-      SpawnFiber([this, answers, peer, kind = suspected_kind_] {
-        if (const Result<Duration> latency = RequestProbe(*peer, kind)) {
+      SpawnFiber([this, answers, peer, target = suspected_target_] {
+        if (const Result<Duration> latency = RequestProbe(*peer, target)) {
           answers->max_latency = std::max(answers->max_latency, *latency);
           if (--answers->missing_count == 0) answers->reference.SetValue(answers->max_latency);
         }
@@ -140,17 +160,13 @@ class ResignationMonitor {
     return reference != nullptr ? *reference : std::nullopt;
   }
 
-  Result<Duration> RequestProbe(const NodeInfo& peer, const std::string& kind) const {
+  Result<Duration> RequestProbe(const NodeInfo& peer, const std::string& target) const {
     ASSIGN_OR_RETURN(const std::string reply,
-                     node_.peers.CallPeer(peer, PeerMethod::kProbeStore, kind,
+                     node_.peers.CallPeer(peer, PeerMethod::kProbeStore, target,
                                           GetTime() + 2 * kReferenceProbeTimeout, nullptr,
                                           {.format_level = FormatLevel::kV4}));
     ASSIGN_OR_RETURN(const auto latency, DeserializeValue<Duration>(reply, "probe latency"));
     return std::clamp(latency, Duration::zero(), kReferenceProbeTimeout);
-  }
-
-  Result<Duration> ProbeLocalStore(std::string_view kind, Duration timeout) const {
-    return ProbeStorePath(node_.GetLocalStore(), kind, local_node_.region, timeout);
   }
 
   void PublishChange(const Status& health) {
@@ -177,14 +193,15 @@ class ResignationMonitor {
   const NodeContext& node_;
   const NodeInfo& local_node_ = node_.GetLocalNode();
   PrimaryManager& primaries_;
+  PathProber prober_{node_.GetLocalStore(), local_node_.region};
   // Of the probes for other nodes.
   std::atomic<TimePoint> failure_time_ = TimePoint::min();
   std::atomic<TimePoint> qualification_time_ = TimePoint::min();
 
   // Used by RunRounds() alone.
   ResignationPolicy policy_;
-  // The kind of object that the current series of probes tests, and their timeout.
-  std::string suspected_kind_;
+  // The target that the current series of probes tests, and their timeout.
+  std::string suspected_target_;
   Duration timeout_{};
   size_t suspicion_count_ = 0;
 };

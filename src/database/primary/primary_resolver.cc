@@ -71,9 +71,11 @@ void DropDeletedDatabase(const NodeContext& node, DatabaseId database_id) {
 }
 
 // An owner learns of a move from a request or at its next flush. If no request reaches it, only a
-// seal can end its epoch. While the primary region has no node, the owner may be its substitute.
+// seal can end its epoch. A substitute needs no request. Below format level 5 the manifest does not
+// mark it, so any owner may be one while the primary region has no node.
 bool BlocksMove(const NodeContext& node, const std::string& name, const Manifest& manifest) {
   return manifest.owner->region != manifest.primary_region &&
+         manifest.owner->substituted_region != manifest.primary_region &&
          node.membership.GetPlacement(manifest.primary_region, name) &&
          node.membership.IsUnreachable(manifest.owner->node_id);
 }

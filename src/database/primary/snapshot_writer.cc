@@ -49,6 +49,9 @@ Status SnapshotWriter::ClaimEpoch(const std::optional<LayerId>& inherited_tail,
   claim.manifest.epoch = epoch_;
   claim.manifest.owner = {local_node.id, local_node.region, stream_.GetId(),
                           stream_.GetNextUnattemptedSlot()};
+  if (claim.manifest.primary_region != local_node.region &&
+      node_.GetFormatLevel() >= FormatLevel::kV5)
+    claim.manifest.owner->substituted_region = claim.manifest.primary_region;
   claim.manifest.snapshot = *database_.GetPages().GetBase();
   claim.manifest.inherited_tail = inherited_tail;
   claim.manifest.inline_tail = std::move(inline_tail);

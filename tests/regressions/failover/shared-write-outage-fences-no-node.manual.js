@@ -1,6 +1,7 @@
 // The bucket of us answers no PUT of any node for 8 s, several times. Region eu has its own bucket.
 // No node has a fault of its own, so none may be taken over. CONTROL=1 has no node in eu.
 // MODE=refuse answers those PUTs with 503, and MODE=slow delays them by 4 to 4.5 s.
+// Bug id: core-504.
 import { IS_CONTROL, reportVerdict, runPipeline, sleep } from "../support/harness.js";
 import * as core from "../support/proxied_cluster.js";
 

@@ -1,6 +1,7 @@
 // The only node of eu loses its whole network, and us-1 substitutes for it. The network returns,
 // while a client of eu-1 retries a read. us-1 has no fault, and runs transactions on a database of
 // its own region. The peer link returns 500 ms after the path to the store, and with CONTROL=1 1 s before it.
+// Bug id: core-502.
 import { IS_CONTROL, reportVerdict, runPipeline, sleep, waitUntil } from "../support/harness.js";
 import * as core from "../support/proxied_cluster.js";
 

@@ -1,6 +1,7 @@
 // In a region of two nodes, us-2 loses its whole network for 6 s, and us-1 takes its databases over.
 // Its path to the store returns, and 300 ms later its peer link, while its clients retry reads.
 // CONTROL=1 restores the peer link 3 s before the path to the store.
+// Bug id: core-507.
 import { IS_CONTROL, reportVerdict, runPipeline, sleep } from "../support/harness.js";
 import * as core from "../support/proxied_cluster.js";
 
