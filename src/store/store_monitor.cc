@@ -61,11 +61,20 @@ void StoreMonitor::AddToScores(const MonitoredAttempt& attempt, int amount) {
     const std::pair name(std::string(kind_or_prefix), IsWrite(attempt.operation));
     Impairment& impairment = impairments_[name];
     impairment = {std::min(impairment.score + amount, kMaxScore),
-                  std::min(impairment.start_time, GetTime() - attempt.request_age), GetTime()};
+                  std::min(impairment.start_time, GetTime() - attempt.request_age),
+                  amount > 0 ? GetTime() : impairment.update_time};
     if (impairment.score <= 0) impairments_.erase(name);
   };
   add_to_score(kind);
-  if (attempt.key.find('/') == 1) add_to_score(attempt.key.substr(0, 2 + kind.size()));
+  if (attempt.key.find('/') == 1) {
+    // A prefix has too few requests to lower a score soon.
+    const std::string_view prefix = attempt.key.substr(0, 2 + kind.size());
+    if (attempt.is_answered) {
+      impairments_.erase({std::string(prefix), IsWrite(attempt.operation)});
+    } else {
+      add_to_score(prefix);
+    }
+  }
   has_impairments_ = !impairments_.empty();
 }
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
+#include <mutex>
 #include <set>
 
 #include "base/metrics.h"
@@ -51,11 +53,17 @@ class ResignationMonitor {
   Result<std::string> HandleProbeRequest(std::string_view target) {
     if (GetTime() < qualification_time_.load())
       return MakeError(ErrorCode::kUnavailable, "a recent probe of the store has failed");
-    const Result<Duration> latency = prober_.ProbeTarget(target, kReferenceProbeTimeout);
-    if (const TimePoint now = GetTime();
-        !latency && failure_time_.exchange(now) > now - kDisqualificationTime) {
-      qualification_time_ = now + kDisqualificationTime;
-    }
+    // After a shared fault every node asks every other, so one probe answers a round's requests.
+    std::unique_lock lock(mutex_);
+    std::erase_if(shared_probes_, [](const auto& entry) {
+      return GetTime() - entry.second->start_time >= kRoundInterval;
+    });
+    const auto [entry, is_new] =
+        shared_probes_.try_emplace(std::string(target), std::make_shared<SharedProbe>());
+    const std::shared_ptr<SharedProbe> probe = entry->second;
+    lock.unlock();
+    if (is_new) probe->latency.SetValue(RunReferenceProbe(target));
+    const Result<Duration>& latency = *probe->latency.WaitForValue();
     RETURN_IF_ERROR(latency);
     return SerializeValue(*latency);
   }
@@ -68,6 +76,20 @@ class ResignationMonitor {
   }
 
  private:
+  struct SharedProbe {
+    TimePoint start_time = GetTime();
+    Future<Result<Duration>> latency;
+  };
+
+  Result<Duration> RunReferenceProbe(std::string_view target) {
+    Result<Duration> latency = prober_.ProbeTarget(target, kReferenceProbeTimeout);
+    if (const TimePoint now = GetTime();
+        !latency && failure_time_.exchange(now) > now - kDisqualificationTime) {
+      qualification_time_ = now + kDisqualificationTime;
+    }
+    return latency;
+  }
+
   void RunRound(Duration start_delay) {
     HealthRound round;
     std::vector<NodeRef> peers;
@@ -197,6 +219,9 @@ class ResignationMonitor {
   // Of the probes for other nodes.
   std::atomic<TimePoint> failure_time_ = TimePoint::min();
   std::atomic<TimePoint> qualification_time_ = TimePoint::min();
+  std::mutex mutex_;
+  // By target.
+  std::map<std::string, std::shared_ptr<SharedProbe>> shared_probes_;
 
   // Used by RunRounds() alone.
   ResignationPolicy policy_;
