@@ -75,9 +75,8 @@ Status VerifyWrites(const PeakCluster& cluster, const PeakPlan& plan,
 
 // The read-back is a wake storm without a rate limit, so it can overload the cluster. Databases
 // without an answer get further passes, until one verifies none. A wrong answer is final.
-uint64_t CountVerifiedWrites(const PeakCluster& cluster, const PeakPlan& plan,
-                             std::vector<FinishedPeriod> periods) {
-  uint64_t verified_count = 0;
+void VerifyAllWrites(const PeakCluster& cluster, const PeakPlan& plan,
+                     std::vector<FinishedPeriod> periods, PeakResult& result) {
   for (size_t previous_size = 0; !periods.empty() && periods.size() != previous_size;) {
     spdlog::info("verifying_writes databases={}", periods.size());
     previous_size = periods.size();
@@ -90,7 +89,7 @@ uint64_t CountVerifiedWrites(const PeakCluster& cluster, const PeakPlan& plan,
           const Status status = VerifyWrites(cluster, plan, period);
           const std::lock_guard lock(mutex);
           if (status) {
-            verified_count += period.writes.size();
+            result.verified_write_count += period.writes.size();
             return;
           }
           spdlog::error("read_back_failed database={} error={:?}", period.plan.database,
@@ -98,9 +97,9 @@ uint64_t CountVerifiedWrites(const PeakCluster& cluster, const PeakPlan& plan,
           if (IsRetryable(status.error().code) || status.HasError(ErrorCode::kOutcomeUnknown))
             unanswered_periods.push_back(std::move(period));
         });
+    result.unanswered_read_back_count += unanswered_periods.size();
     periods = std::move(unanswered_periods);
   }
-  return verified_count;
 }
 
 // Fills `result` with the generator's CPU use and, on generator 0, the samples.
@@ -160,7 +159,7 @@ Result<PeakResult> RunPeakLoad(const PeakCluster& cluster, const PeakPlan& plan,
   monitor.JoinAll();
   for (const PeakWorker& worker : workers) RETURN_IF_ERROR(result.MergeFrom(worker.result));
   RETURN_IF_ERROR(save_result(result));
-  result.verified_write_count = CountVerifiedWrites(cluster, plan, std::move(periods));
+  VerifyAllWrites(cluster, plan, std::move(periods), result);
   RETURN_IF_ERROR(save_result(result));
   return result;
 }

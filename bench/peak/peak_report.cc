@@ -153,7 +153,8 @@ void AddChecks(const PeakResult& result, bool allows_failures, Report& report) {
       {"writes_with_unknown_outcome", total.unknown_write_count},
       {"wakes_without_store_request", total.warm_wake_count},
       {"acknowledged_writes", result.acknowledged_write_count},
-      {"writes_not_read_back", result.acknowledged_write_count - result.verified_write_count}};
+      {"writes_not_read_back", result.acknowledged_write_count - result.verified_write_count},
+      {"unanswered_read_backs", result.unanswered_read_back_count}};
   report.sections["checks"] = checks;
   // Replaces those of AddMeasurements(), which cover only the selected windows.
   report.violations.clear();

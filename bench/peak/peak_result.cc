@@ -67,6 +67,7 @@ Status PeakResult::MergeFrom(const PeakResult& other) {
   std::ranges::copy(other.generator_cores, std::back_inserter(generator_cores));
   acknowledged_write_count += other.acknowledged_write_count;
   verified_write_count += other.verified_write_count;
+  unanswered_read_back_count += other.unanswered_read_back_count;
   return {};
 }
 

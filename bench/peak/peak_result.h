@@ -98,6 +98,8 @@ struct PeakResult {
   std::vector<double> generator_cores;
   uint64_t acknowledged_write_count = 0;
   uint64_t verified_write_count = 0;
+  // Attempts to read a database back that got no answer.
+  uint64_t unanswered_read_back_count = 0;
 
   // Fails if the configurations differ or both include the same generator.
   Status MergeFrom(const PeakResult& other);
@@ -106,7 +108,7 @@ struct PeakResult {
   static Result<PeakResult> ReadFile(const std::string& path);
 
   WAKEDB_FIELDS(configuration, generator_indexes, ramp, windows, samples, generator_cores,
-                acknowledged_write_count, verified_write_count)
+                acknowledged_write_count, verified_write_count, unanswered_read_back_count)
 };
 
 }  // namespace wakedb::bench
