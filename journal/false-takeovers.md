@@ -98,6 +98,10 @@ The probes had their own prefix, so a node that was denied `7/log/` passed them.
 The probe therefore stores nothing: it reads a missing random key there, and sends a compare-and-swap for it. The node first checks that its store refuses such a swap, and otherwise only reads.
 `StoreMonitor` also scores each partition's prefix, since one of 16 never makes most requests of its kind fail.
 
+The first version failed two scenarios of [the overload simulation](overload-simulation.md#the-probes-of-store-paths), whose recovery the probes already delayed. Three changes went in together, so their own gains are unknown:
+any answer ends the suspicion of a prefix, only a bad attempt renews a suspicion, and one probe answers all the peers that ask within 500 ms.
+With seeds 1 to 3, the seven scenarios of CI then passed, and so did `UplinkPause10s`, `UplinkBurstSixNodes` and `CpuPause3s`. `Commits1MBPause10s` passed with only one.
+
 ## Limits
 
 - With `region_failover_timeout = 0` there are no offers. Other regions then never seal a region whose nodes all answer but cannot write, so a move out of it needs those nodes stopped.

@@ -60,4 +60,4 @@ Failed probes disqualify the peers for 10 s, so a second wave starts just when t
 | A node answers all requests of 500 ms with one probe | 29 |
 | Both | 29 |
 
-Their effect on the detection of a faulty path has not been tested.
+Both were [adopted later](false-takeovers.md#faults-of-one-key-prefix), and pass the tests of resignation.
