@@ -130,6 +130,15 @@ It also took the node's own delays for the bucket's. The kernel knows when a res
 It costs two system calls for a request of over 100 ms. With a node that was stopped for 300 of every 330 ms, 63 attempts were shed and 7 packs not written in 20 s, and now none.
 A delay before the kernel, such as that of a tunnel in the same VM, still counts.
 
+## Probes and heartbeat reads after a pause
+
+Two cases of the simulation's `OverloadTest` failed with these changes, and also failed for some seeds with the old window and shedder. Both had a loop of their own.
+
+| Case | Cause | Fix | p99 from 10 s after the pause |
+|---|---|---|---|
+| `CpuPause10s` | A fast attempt renewed an impairment in `StoreMonitor`, so the probes of the store's path, which doubled its load, ran for over 12 s. | Only a bad attempt renews it. | Wakes: 197 to 260 for three seeds, then 106 to 122 |
+| `TwelveRegionsPause3s` | Other regions read the late heartbeats, with hedges, which took half of a small store. | While the shedder is active, no GET from another region is hedged. | Commits: 645 for seed 1, then 126 to 152 for six seeds |
+
 ## Costs
 
 - After a pause of over 4 s under load, some reads get 429 that would have succeeded late.
@@ -142,5 +151,4 @@ A delay before the kernel, such as that of a tunnel in the same VM, still counts
 
 - 60 nodes need 11 s after five times the load. Forty nodes on one link keep a queue of 0.3 to 0.5 s, also at two thirds of its capacity.
 - Windows are not fair between nodes: in a lasting overload the slowest 1% of wakes take 8 s.
-- For 12 s after a pause of 10 s, real nodes sent three times as many requests of priority commit as usual. They are probably probes of the store's path, which we did not trace.
 - Twelve regions of real processes were not run.

@@ -37,6 +37,8 @@ struct StoreRequestPlan {
   size_t min_cancelled_bytes = SIZE_MAX;
   // Whether `shedder` paces its attempts.
   bool is_optional = false;
+  // As in StoreSchedulerOptions.
+  bool is_remote = false;
   LoadShedder* shedder = nullptr;
   AttemptLimiter* limiter = nullptr;
   StoreMonitor* monitor = nullptr;
@@ -240,9 +242,11 @@ class ScheduledRequest : public std::enable_shared_from_this<ScheduledRequest<T>
     return std::unexpected(std::move(*error));
   }
 
-  // A hedged PUT is small, and a commit or a claim waits for it.
+  // A hedged PUT is small, and a commit or a claim waits for it. All other regions read the late
+  // heartbeats of a slow bucket, so their hedges would keep it slow.
   bool IsHedgeShed() const {
-    return plan_.operation == StoreOperation::kGet && !IsCommit() && plan_.shedder->IsShedding();
+    return plan_.operation == StoreOperation::kGet && (!IsCommit() || plan_.is_remote) &&
+           plan_.shedder->IsShedding();
   }
 
   bool TryStartHedge(const AttemptPermit& original_permit) {

@@ -175,6 +175,7 @@ class ScheduledStore final : public ObjectStore,
     plan.limiter = IsWrite(plan.operation) ? &write_limiter_ : &read_limiter_;
     plan.shedder = &load_shedder_;
     plan.is_optional = IsOptional(plan.context);
+    plan.is_remote = is_remote_;
     plan.monitor = &monitor_;
     plan.backend = backend_.get();
     if (plan.operation == StoreOperation::kGet && IsPartOfLongQuery(plan.context))
