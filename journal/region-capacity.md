@@ -3,7 +3,7 @@
 ## Problem
 
 X1 saturates 16 cores, and makes 0.65 disk reads per read. The profile is flat ([read-accounting.md](read-accounting.md)), so the plan was to count the reads and remove the largest kind.
-**X1 is still missed.** The changes save a fifth of the disk reads and about 3% of the CPU time.
+**X1 is still missed.** The changes save 15 to 20% of the disk reads and about 3% of the CPU time. The node carries 74% of a region on 13.6 cores without a failure.
 
 ## Method
 
@@ -67,6 +67,7 @@ We infer that the first use of that memory started the backlog. The run does not
 | Neither; **no bound, with reloadable pages**. The objects need about a quarter of the cache. | 0.733, 0.593 | 144, 143 | 2,459, 2,783 |
 
 An eighth was too little, because databases that wait for their sleep hold their share. The scaled control reads more than other pairs, since its blocks stay for only 0.5 s and fewer neighbours hit.
+The only pair of reloadable pages alone was overloaded by other work on the machine. It saved 6% of the RSS, and its CPU times mean nothing.
 
 ## Lookups in the memory cache
 
@@ -78,6 +79,21 @@ On a saturated node the memory cache was 8.4% of the samples and the layers' ind
 | An index and its wavelet tree's nodes are prefetched, and a dense layer needs no checkpoint | 1.6 | 1.1 |
 
 That pair took 140.7 and 136.7 µs per read. A shard's lock also spins for a few microseconds before it sleeps. That is meant for 16 threads, and **its gain was not measured**: two threads rarely collide.
+
+## At full size
+
+One run each, in this order, on an otherwise idle machine of 32 vCPUs (family 25). One binary had switches for interior and reloadable pages, so all rows have the changes to lookups.
+The first two rows are `x1` with `--scale 0.06 --databases 2400 --seed 1 --seconds 40`, whose 92,000 reads a second are 74% of a region.
+
+| Load | Both | Stolen by the host, CPU s | Answered reads/s | Failed | Read p99, ms | Wake p99 | Commit p99 | Cores | Disk reads/s | RSS, MiB |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 74% | Off | **193** | 91,717 | 0.43% | 9,798 | 373 | 127 | 14.4 | 56,651 | 20,583 |
+| 74% | **On** | 14 | 92,117 | 0 | 4.9 | 118 | 102 | 13.6 | 48,023 | 22,543 |
+| X1 | **On** | 28 | 100,608 | 21.5% | 10,872 | 1,225 | 1,258 | 15.5 | 59,832 | 31,098 |
+| X1 | Off | **154** | 95,446 | 23.4% | 11,006 | 1,208 | 1,225 | 15.4 | 65,859 | 27,665 |
+
+**The host disturbed both controls, so these runs prove no gain in CPU time or latency.** They show 15% fewer disk reads for 2 to 3.4 GB more memory, and that the first version's loss is gone.
+Both runs of X1 failed more reads than `c6889ed0` did on another machine, and had a fifth of its wake p99. Which change moved the delay from wakes to reads was not tested. Sparse tenants are meant to.
 
 ## What did not work
 
@@ -101,8 +117,9 @@ A node of 2 threads at X1's load per thread took 111 µs per read with interior 
 | Submitting disk reads | 6 |
 | HTTP, Hrana, routing, statements, commits, fibers and the rest. No function has over 1.1%. | 35 |
 
-- **The CPU is the first limit.** In X1 the node's cores were idle for 0.6 of 16, while the disk answered in under 1 ms. On that machine `c6889ed0` took 148 µs per answered read. Carrying the region needs about 120, and 10 cores need 80.
+- **The CPU is the first limit.** In X1 the node's cores were idle for 0.6 of 16, while the disk answered in under 1 ms. On those machines a read takes 148 µs, at 74% of the load too, against 131 on the family 26 of earlier entries. Carrying the region needs about 120, and 10 cores need 80.
 - **The disk is the second.** With leaves alone a region needs about 50,000 reads a second.
 - **SQLite's page cache is too small for lists.** Of 240,000 pages that were copied into it, 117,000 had been evicted from the same connection, because working sets have 500 to 1,000 pages and the cache 500.
   Those copies are about 2% of the node. A larger cache would outgrow its huge page and enlarge each clone, so it was not built.
+- **The heap outgrows its preallocated quarter of `memory_limit`.** X1 has 40,000 to 146,000 page faults a second, and the rest of the heap has small pages. A larger share was not tried.
 - X1 measures a plain build. The packages' [code layout](read-accounting.md) saves 8%, and has not run at this size.
