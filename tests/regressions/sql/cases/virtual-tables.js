@@ -109,4 +109,34 @@ export default [
       },
     ],
   })),
+  ...[["10 AND 300"], ["25 AND 300", "10 AND 24"]].map((ranges) => ({
+    name: `FTS5 finds a term after secure-delete has removed the next one: ${ranges.length} steps`,
+    steps: [
+      "CREATE VIRTUAL TABLE chat USING fts5(text)",
+      "INSERT INTO chat(chat, rank) VALUES ('pgsz', 64), ('secure-delete', 1)",
+      "INSERT INTO chat(rowid, text) SELECT value, 'hello' FROM generate_series(10, 300)",
+      "INSERT INTO chat(rowid, text) VALUES (1, 'bye'), (400, 'see you'), (900, 'bye you')",
+      "INSERT INTO chat(chat) VALUES ('optimize')",
+      ...ranges.map((range) => `DELETE FROM chat WHERE rowid BETWEEN ${range}`),
+      { sql: "SELECT rowid FROM chat('bye you')", rows: [[900]] },
+      { sql: "SELECT rowid FROM chat('bye you') ORDER BY rowid DESC", rows: [[900]] },
+      "INSERT INTO chat(chat) VALUES ('integrity-check')",
+    ],
+  })),
+  {
+    name: "FTS5 does not match the next term after secure-delete",
+    steps: [
+      "CREATE VIRTUAL TABLE note USING fts5(body)",
+      "INSERT INTO note(note, rank) VALUES ('pgsz', 64), ('secure-delete', 1)",
+      `INSERT INTO note(rowid, body)
+        SELECT value, iif(value <= 300, 'apple', iif(value > 590, 'banana cherry', 'banana'))
+        FROM generate_series(1, 600)`,
+      "INSERT INTO note(note) VALUES ('optimize')",
+      "DELETE FROM note WHERE rowid BETWEEN 200 AND 300",
+      { sql: "SELECT count(*) FROM note('apple cherry')", rows: [[0]] },
+      { sql: "SELECT count(*) FROM note('cherry NOT apple')", rows: [[10]] },
+      { sql: "SELECT count(*) FROM note('apple') WHERE rowid > 190", rows: [[9]] },
+      "INSERT INTO note(note) VALUES ('integrity-check')",
+    ],
+  },
 ];

@@ -1,6 +1,31 @@
-// R4: faults of SQLite 3.53.4 that no patch corrects.
+// Optimizations of SQLite that changed a result where their precondition did not hold.
 
 export default [
+  {
+    name: "NOT IN finds the NULL of a descending index",
+    steps: [
+      "CREATE TABLE customer(id INT)",
+      "CREATE TABLE sale(customer_id INT)",
+      "CREATE INDEX sale_customer ON sale(customer_id DESC)",
+      "INSERT INTO customer VALUES (1), (2), (NULL)",
+      { sql: "SELECT id IN (SELECT customer_id FROM sale) FROM customer", rows: [[0], [0], [0]] },
+      "INSERT INTO sale VALUES (1)",
+      {
+        sql: "SELECT id IN (SELECT customer_id FROM sale) FROM customer",
+        rows: [[1], [0], [null]],
+      },
+      "INSERT INTO sale VALUES (NULL)",
+      "DELETE FROM customer WHERE id NOT IN (SELECT customer_id FROM sale)",
+      {
+        sql: "SELECT id IN (SELECT customer_id FROM sale) FROM customer",
+        rows: [[1], [null], [null]],
+      },
+      {
+        sql: "EXPLAIN QUERY PLAN SELECT id IN (SELECT customer_id FROM sale) FROM customer",
+        pattern: /USING INDEX sale_customer FOR IN-OPERATOR/,
+      },
+    ],
+  },
   {
     name: "a row value matches an IN subquery whose columns an index reorders",
     steps: [
@@ -193,18 +218,32 @@ export default [
       },
     ],
   },
-  ...[["10 AND 300"], ["25 AND 300", "10 AND 24"]].map((ranges) => ({
-    name: `FTS5 finds a term after secure-delete has removed the next one: ${ranges.length} steps`,
+  {
+    name: "a search does not convert its operand",
     steps: [
-      "CREATE VIRTUAL TABLE chat USING fts5(text)",
-      "INSERT INTO chat(chat, rank) VALUES ('pgsz', 64), ('secure-delete', 1)",
-      "INSERT INTO chat(rowid, text) SELECT value, 'hello' FROM generate_series(10, 300)",
-      "INSERT INTO chat(rowid, text) VALUES (1, 'bye'), (400, 'see you'), (900, 'bye you')",
-      "INSERT INTO chat(chat) VALUES ('optimize')",
-      ...ranges.map((range) => `DELETE FROM chat WHERE rowid BETWEEN ${range}`),
-      { sql: "SELECT rowid FROM chat('bye you')", rows: [[900]] },
-      { sql: "SELECT rowid FROM chat('bye you') ORDER BY rowid DESC", rows: [[900]] },
-      "INSERT INTO chat(chat) VALUES ('integrity-check')",
+      "CREATE TABLE zone(code INT UNIQUE)",
+      "CREATE TABLE address(id INTEGER PRIMARY KEY, zip TEXT)",
+      "INSERT INTO zone VALUES (1234)",
+      "INSERT INTO address VALUES (1, '01234')",
+      {
+        sql: "SELECT (SELECT count(*) FROM zone WHERE code = zip), zip FROM address GROUP BY zip",
+        rows: [[1, "01234"]],
+      },
+      `INSERT INTO address VALUES (1, '001234') ON CONFLICT DO UPDATE SET zip = excluded.zip
+        WHERE excluded.zip IN (SELECT code FROM zone)`,
+      { sql: "SELECT zip FROM address", rows: [["001234"]] },
     ],
-  })),
+  },
+  {
+    name: "a correlated subquery in FROM keeps the collation and affinity of an outer subquery",
+    steps: [
+      "CREATE TABLE brand(name TEXT COLLATE NOCASE, rank INT)",
+      "INSERT INTO brand VALUES ('acme', 1)",
+      {
+        sql: `SELECT (SELECT copy = 'ACME' FROM (SELECT name AS copy)),
+          (SELECT copy = '1' FROM (SELECT rank AS copy)) FROM (SELECT name, rank FROM brand)`,
+        rows: [[1, 1]],
+      },
+    ],
+  },
 ];
