@@ -13,6 +13,9 @@ The test was also too weak: one takeover in a run sufficed, and a takeover that 
 | Give a region whose running nodes are all ahead a substitute | Not built. See below. |
 | **Require every takeover, under the assumptions of `progress`** | The driver waits 20 s as before. If the assumptions held throughout, a miss is a violation. Otherwise it suspends the overlapping faults, corrects one clock, requires the takeover within 20 s, and restores that clock. |
 
+The first version granted the second 20 s for a region that was ahead even if the database was elsewhere, which an independent check (a model) found.
+Now only the target's region counts, with any region that the workload moves the database to during the wait, and the substitute of a region without a running node.
+
 Every state of the old test still occurs, for as long as before. A target that another node already owns must now have an owner too. `history.detects_missed_takeover` shows that the check can fail.
 
 ## No substitute for a region that is ahead

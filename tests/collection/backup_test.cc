@@ -113,11 +113,13 @@ TEST(Backup, NodeSendsOneSegmentPerIntervalAndEachLayerOnce) {
       return update_row(name);
     }));
     SleepFor(kMaxLag);
-    const size_t initial_count = count_puts("");
+    const size_t initial_receipt_count = count_puts("-receipt");
+    const size_t initial_count = count_puts("") - initial_receipt_count;
     for (const TimePoint end_time = GetTime() + 10s; GetTime() < end_time; SleepFor(200ms))
       ASSERT_OK(run_on_all(update_row));
-    // Each segment has a receipt.
-    EXPECT_THAT(count_puts("") - initial_count, testing::AllOf(testing::Ge(16), testing::Le(22)));
+    const auto is_one_per_interval = testing::AllOf(testing::Ge(8), testing::Le(11));
+    EXPECT_THAT(count_puts("") - count_puts("-receipt") - initial_count, is_one_per_interval);
+    EXPECT_THAT(count_puts("-receipt") - initial_receipt_count, is_one_per_interval);
     ASSERT_OK(run_on_all(std::bind_front(&BackupFixture::SleepDatabase, &fixture)));
     SleepFor(kMaxLag);
     EXPECT_EQ(count_puts("/layers/"), fixture.ListPaths("layers/").size());
@@ -242,6 +244,7 @@ TEST(Backup, DamagedSegmentFailsARestoreOfItsCommits) {
     ASSERT_OK_AND_ASSIGN(const auto intact, fixture.RestoreBackup("intact", {"db"}));
     fixture.backup_bucket.SetInterceptor([&](const InterceptedRequest& request, RequestBehavior&) {
       if (!IsPut(request, "backup-logs/") || request.priority == StorePriority::kBackground) return;
+      if (request.key.ends_with("-receipt")) return;
       std::string bytes = *request.bytes;
       bytes.back() ^= 1;
       std::ignore = fixture.backup_store->PutObject(request.key, ShareBytes(std::move(bytes)), {},

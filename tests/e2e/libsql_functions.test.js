@@ -200,15 +200,16 @@ test("libSQL's functions", async (context) => {
     }
   });
 
-  await context.test("vector_top_k is exact", async () => {
+  const checkTopK = async (dimensionCount) => {
     const generator = new Generator();
     for (const [name, type] of Object.entries(COLUMN_TYPES)) {
       for (const metric of name === "vector1bit" ? ["cos"] : ["cos", "l2"]) {
-        const table = `${name}_${metric}`;
-        const script = [`CREATE TABLE ${table} (v ${type}(40))`].concat(
+        const table = `${name}_${metric}_${dimensionCount}`;
+        const script = [`CREATE TABLE ${table} (v ${type}(${dimensionCount}))`].concat(
           Array.from(
             { length: 100 },
-            () => `INSERT INTO ${table} VALUES (${name}('${generator.drawVector(40)}'))`,
+            () =>
+              `INSERT INTO ${table} VALUES (${name}('${generator.drawVector(dimensionCount)}'))`,
           ),
           `INSERT INTO ${table} SELECT v FROM ${table} UNION ALL SELECT NULL`,
         );
@@ -218,7 +219,7 @@ test("libSQL's functions", async (context) => {
           `CREATE INDEX ${table}_index ON ${table} (libsql_vector_idx(v, 'metric=${metric}'))`,
         ]);
         for (const count of [0, 1, 7, 300]) {
-          const args = [generator.drawVector(40), count];
+          const args = [generator.drawVector(dimensionCount), count];
           const expected = await evaluate(
             reference,
             `SELECT rowid FROM ${table} WHERE v IS NOT NULL
@@ -233,6 +234,10 @@ test("libSQL's functions", async (context) => {
         }
       }
     }
+  };
+
+  await context.test("vector_top_k is exact", async () => {
+    for (const dimensionCount of [12, 40]) await checkTopK(dimensionCount);
     for (const args of [
       "'i0', '[1, 2]', 1.0",
       "'main.i0', '[1, 2]', 1",
@@ -252,12 +257,13 @@ test("libSQL's functions", async (context) => {
   await context.test("REGEXP, generate_series and UUIDs have the same results", async () => {
     const generator = new Generator();
     const parts = "a b é A . * + ? | ( ) [ab] [^a] {2} {1,2} \\d \\w \\b $ \\ [".split(" ");
-    for (let index = 0; index < 500; ++index) {
+    for (let comparisonCount = 0; comparisonCount < 500;) {
       const name = generator.drawItem(["regexp", "regexpi"]);
       const pattern = generator.drawItem(["", "^"]) + generator.drawText(parts, 4);
       const text = generator.drawText([..."abéA1 "], 5);
-      if (!FAULTY_LIBSQL_PATTERN.test(pattern))
-        await compare(`SELECT ${name}(?, ?)`, [pattern, text]);
+      if (FAULTY_LIBSQL_PATTERN.test(pattern)) continue;
+      await compare(`SELECT ${name}(?, ?)`, [pattern, text]);
+      ++comparisonCount;
     }
     for (let index = 0; index < 100; ++index) {
       const args = Array.from({ length: 3 }, () => BigInt(generator.drawInteger(13) - 6));

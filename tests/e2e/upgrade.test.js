@@ -139,7 +139,11 @@ class UpgradeCluster {
   }
 }
 
-for (const previousPath of process.env.PREVIOUS_RELEASES?.split(":") ?? []) {
+const previousPaths = process.env.PREVIOUS_RELEASES?.split(":").filter(Boolean) ?? [];
+if (previousPaths.length === 0)
+  test("upgrades from earlier releases", { skip: "PREVIOUS_RELEASES is not set" });
+
+for (const previousPath of previousPaths) {
   const version = execFileSync(previousPath, ["--version"], { encoding: "utf8" }).trim();
   // Release 0.N.0 has format level N.
   const previousLevel = Number(/ 0\.(\d+)\./.exec(version)[1]);

@@ -512,9 +512,10 @@ TEST(HttpServer, SendsInterimResponsesOnlyToFetch) {
   const std::string fetch_request = "GET /slow HTTP/1.1\r\nHost: h\r\nSec-Fetch-Mode: cors\r\n\r\n";
   RunWithServer(
       [&](HttpServer&) {
-        EXPECT_THAT(ExchangeBytes(fetch_request),
-                    AllOf(StartsWith(interim + interim + "HTTP/1.1 200"),
-                          EndsWith("Connection: close\r\n\r\n<EOF>")));
+        EXPECT_EQ(ExchangeBytes(fetch_request),
+                  interim + interim +
+                      "HTTP/1.1 200 OK\r\nEcho: GET /slow \r\nContent-Length: 0\r\n"
+                      "Connection: close\r\n\r\n<EOF>");
         EXPECT_EQ(ExchangeBytes("GET /slow HTTP/1.1\r\nHost: h\r\nSec-Fetch-Mode: cors\r\n"
                                 "Sec-Fetch-Site: cross-site\r\n\r\n"),
                   response);

@@ -9,14 +9,14 @@ namespace wakedb {
 namespace {
 
 constexpr size_t kLargePageSize = 2048;
-constexpr size_t kPagesPerLayer = 4096;
+constexpr size_t kPagesPerLayer = 8192;
 
-// About 7,000 pages, which are two layers.
+// About 14,000 pages, which are two layers.
 std::string BuildLargeFile() {
   return BuildSqliteFile(R"(
       PRAGMA page_size = 2048;
       CREATE TABLE documents AS
-      WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 6800)
+      WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 13600)
       SELECT id, printf('%01900d', id) AS body FROM ids;
       CREATE INDEX documents_by_id ON documents (id))");
 }
@@ -86,7 +86,7 @@ class LocalDatabase {
 
 SIMULATED_TEST(InteriorPagesTest, BusyDatabaseReadsThemWithOneReadPerLayer) {
   LocalDatabase database(BuildLargeFile());
-  ASSERT_GT(database.interior_pages.size(), 25);
+  ASSERT_GT(database.interior_pages.size(), 50);
   database.WakeDatabase();
   SleepFor(2s);
   EXPECT_EQ(database.ReadLeaves(), 16 + 2);

@@ -62,12 +62,18 @@ export class FaultDriver {
     const startTime = performance.now();
     const isStale = (await this.findOwner(database, peers)) !== node;
     if (isStale) this.staleTargets.add(target);
-    const hasNewOwner = async () => ((await this.findOwner(database, peers)) ?? node) !== node;
+    // The workload can move the database to another region during the wait.
+    const regions = new Set([getRegion(node.name)]);
+    const hasNewOwner = async () => {
+      const status = await this.queryStatus(database, peers);
+      if (status) regions.add(status.primary_region);
+      return peers.some(({ name }) => name === status?.owner);
+    };
     const waitForOwner = () => waitUntil(hasNewOwner, TAKEOVER_TIMEOUT_MS);
-    const isPromised = !this.concurrentDriver && this.selectClocksToCorrect(peers).length === 0;
     const hasOwner =
       (await waitForOwner()) ||
-      (!isPromised && (await this.restoreAssumptions(peers, waitForOwner)));
+      (!this.isTakeoverPromised(peers, regions) &&
+        (await this.restoreAssumptions(peers, waitForOwner)));
     const description = `database=${database} node=${node.name} after ${Math.round(performance.now() - startTime)} ms`;
     if (!hasOwner) {
       this.missedTakeovers.push(description);
@@ -92,6 +98,17 @@ export class FaultDriver {
       this.logEvent(`end ${name}`);
       if (this.takeoverCount > 0 || !this.staleTargets.has(target)) return;
     }
+  }
+
+  /** Only the clocks of `primaryRegions` count, unless one of those regions needs a substitute. */
+  private isTakeoverPromised(peers: ServerProcess[], primaryRegions: Set<string>): boolean {
+    const needsSubstitute = [...primaryRegions].some(
+      (region) => !peers.some(({ name, isRunning }) => isRunning && getRegion(name) === region),
+    );
+    const successors = peers.filter(
+      ({ name }) => needsSubstitute || primaryRegions.has(getRegion(name)),
+    );
+    return !this.concurrentDriver && this.selectClocksToCorrect(successors).length === 0;
   }
 
   /** Runs `action` without a concurrent fault, and with a usable clock in each region of `peers`. */
@@ -140,15 +157,19 @@ export class FaultDriver {
   }
 
   private async findOwner(database: string, observers: ServerProcess[]) {
+    const status = await this.queryStatus(database, observers);
+    return this.cluster.nodes.find(({ name }) => name === status?.owner);
+  }
+
+  private queryStatus(database: string, observers: ServerProcess[]) {
     const queries = observers.map(async (observer) => {
-      const status = await queryAdminApi<{ owner: string | null }>(
+      const status = await queryAdminApi<{ owner: string | null; primary_region: string }>(
         observer,
         `databases/${database}`,
       );
       if (!status) throw new Error(`${observer.name} returned no status`);
-      return status.owner;
+      return status;
     });
-    const owner = await Promise.any(queries).catch(() => null);
-    return this.cluster.nodes.find(({ name }) => name === owner);
+    return Promise.any(queries).catch(() => undefined);
   }
 }

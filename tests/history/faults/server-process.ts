@@ -48,6 +48,10 @@ export class ServerProcess {
     this.setClockOffset(0);
   }
 
+  get isRunning(): boolean {
+    return this.child !== undefined;
+  }
+
   async start(): Promise<void> {
     const { variables = [], timerLibrary = "", readinessPath } = this.options;
     const fakeClockVariables = [

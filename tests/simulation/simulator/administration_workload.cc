@@ -260,14 +260,17 @@ void CheckPurgeJobs(Workload& workload) {
     const auto get_time = [](DatabaseService&) { return GetWallTime(); };
     earliest_time = std::min(earliest_time, workload.cluster.CallService(node_id, get_time));
   }
-  const auto is_overdue = [&](const Job& job) {
-    // It ends with the jobs of its databases, which are checked themselves.
-    const auto* const fleet = std::get_if<FleetTask>(&job.task);
-    if (fleet != nullptr && fleet->position.phase == FleetPhase::kWaitingForPurges) return false;
-    return job.due_time < earliest_time + 1min;
-  };
   for (const TimePoint deadline = GetTime() + kJobTimeout;; SleepFor(1s)) {
     const std::vector<Job> jobs = list_jobs();
+    const bool has_running_purge = std::ranges::any_of(
+        jobs, [](const Job& job) { return std::holds_alternative<PurgeTask>(job.task); });
+    const auto is_overdue = [&](const Job& job) {
+      // A fleet job ends after the purge jobs of its databases, which are checked themselves.
+      const auto* const fleet = std::get_if<FleetTask>(&job.task);
+      const bool is_waiting = has_running_purge && fleet != nullptr &&
+                              fleet->position.phase == FleetPhase::kWaitingForPurges;
+      return !is_waiting && job.due_time < earliest_time + 1min;
+    };
     const auto job = std::ranges::find_if(jobs, is_overdue);
     if (job == jobs.end()) break;
     if (GetTime() < deadline) continue;
