@@ -7,6 +7,7 @@
 #include <map>
 
 #include "sql/savepoint.h"
+#include "sql/schema_editor.h"
 #include "sql/tokenizer.h"
 
 namespace wakedb {
@@ -185,24 +186,12 @@ class ColumnAlteration {
 
   // Runs `sql`, which changes sqlite_master, and makes every connection reload the schema.
   SqlStatus EditSchema(const std::string& sql, std::initializer_list<std::string_view> arguments) {
-    ASSIGN_OR_RETURN(const TextRows version, RunSql("PRAGMA {}.schema_version", schema_));
-    int32_t current_version = 0;
-    if (version.empty() || !absl::SimpleAtoi(version[0][0], &current_version))
-      return MakeSchemaError();
-    const auto next_version = static_cast<int32_t>(int64_t{current_version} + 1);
-    SetHandleOption(instance_, SQLITE_DBCONFIG_DEFENSIVE, false);
-    SetHandleOption(instance_, SQLITE_DBCONFIG_WRITABLE_SCHEMA, true);
-    const SqlStatus status = authorizer_.RunTrusted([&]() -> SqlStatus {
-      RETURN_IF_ERROR(QueryRows(instance_, sql, arguments));
-      // Unlike writable_schema = RESET, this also makes a later rollback drop the parsed schema.
-      RETURN_IF_ERROR(RunSql("PRAGMA {}.schema_version = {}", schema_, next_version));
-      return {};
+    return authorizer_.RunTrusted([&] {
+      return EditSchemaTable(instance_, schema_, [&]() -> SqlStatus {
+        RETURN_IF_ERROR(QueryRows(instance_, sql, arguments));
+        return {};
+      });
     });
-    SetHandleOption(instance_, SQLITE_DBCONFIG_WRITABLE_SCHEMA, false);
-    SetHandleOption(instance_, SQLITE_DBCONFIG_DEFENSIVE, true);
-    RETURN_IF_ERROR(status);
-    RETURN_IF_ERROR(RunSql("SELECT 1 FROM {}.sqlite_master WHERE 0", schema_));
-    return {};
   }
 
   // Stores the values of `columns` again, which applies their affinity and checks their

@@ -2,13 +2,15 @@
 
 #include <absl/strings/match.h>
 
+#include "sql/schema_editor.h"
 #include "sql/tokenizer.h"
 
 namespace wakedb {
 namespace {
 
 constexpr char kCopyPrefix[] = "__new_";
-// SQLite ignores the case. It tells the references that a drop has moved from deliberate ones.
+// Only in the references that a drop has moved, to tell them from deliberate ones. SQLite ignores
+// the case, and a rename of the copy replaces them.
 constexpr char kMarkedCopyPrefix[] = "__NeW_";
 
 // Whether the two tables differ in the rows of their common columns. False if they have none.
@@ -171,6 +173,60 @@ SqlStatus CheckCopyHasNoChildRows(Instance& instance, const std::string& table_n
   return {};
 }
 
+using ParentFilter = absl::FunctionRef<bool(const std::string& parent_name)>;
+
+// Returns `create_sql` with `new_parent_name` in each REFERENCES clause that `is_selected` accepts.
+std::string ReplaceParentNames(std::string_view create_sql, ParentFilter is_selected,
+                               const std::string& new_parent_name) {
+  std::string result;
+  size_t copied_size = 0;
+  Tokenizer tokenizer(create_sql);
+  for (Token token = tokenizer.ReadToken(); !token.text.empty(); token = tokenizer.ReadToken()) {
+    if (token != "REFERENCES") continue;
+    const Token parent = tokenizer.ReadToken();
+    if (parent.text.empty() || !is_selected(parent.GetIdentifier())) continue;
+    const size_t offset = parent.text.data() - create_sql.data();
+    result += create_sql.substr(copied_size, offset - copied_size);
+    result += QuoteIdentifier(new_parent_name);
+    copied_size = offset + parent.text.size();
+  }
+  return result.append(create_sql.substr(copied_size));
+}
+
+// Unlike a rename, this changes no table's name, and can select among the references to one table.
+SqlStatus MoveReferences(Instance& instance, ParentFilter is_selected,
+                         const std::string& new_parent_name) {
+  static constexpr char kTablesSql[] = R"sql(
+      SELECT rowid, sql FROM main.sqlite_master
+      WHERE type = 'table' AND rootpage > 0 AND instr(upper(sql), 'REFERENCES'))sql";
+  ASSIGN_OR_RETURN(const TextRows tables, QueryRows(instance, kTablesSql));
+  return EditSchemaTable(instance, "main", [&]() -> SqlStatus {
+    for (const TextRow& table : tables) {
+      const std::string create_sql = ReplaceParentNames(table[1], is_selected, new_parent_name);
+      if (create_sql == table[1]) continue;
+      RETURN_IF_ERROR(QueryRows(instance, "UPDATE main.sqlite_master SET sql = ?2 WHERE rowid = ?1",
+                                {table[0], create_sql}));
+    }
+    return {};
+  });
+}
+
+// Otherwise the rebuild would stop after its drop.
+SqlStatus CheckCopyCanBeRenamed(Instance& instance, const std::string& table_name) {
+  const std::string table = QuoteIdentifier(table_name);
+  const std::string copy = QuoteIdentifier(kCopyPrefix + table_name);
+  auto renamed = QueryText(
+      instance, fmt::format("SAVEPOINT wakedb_validation; ALTER TABLE main.{} RENAME TO {}; "
+                            "ROLLBACK TO wakedb_validation; RELEASE wakedb_validation",
+                            copy, table));
+  if (!renamed && renamed.error().code == "SQLITE_ERROR") {
+    renamed.error().message.insert(
+        0, fmt::format("after DROP TABLE {}, its copy {} could not be renamed: ", table, copy));
+  }
+  RETURN_IF_ERROR(renamed);
+  return {};
+}
+
 }  // namespace
 
 SqlResult<DropMode> SelectDropMode(Instance& instance, const DroppedTable& table,
@@ -199,25 +255,19 @@ SqlResult<DropMode> SelectDropMode(Instance& instance, const DroppedTable& table
   return DropMode::kDefault;
 }
 
-SqlStatus DropRebuiltTable(Instance& instance, const std::string& table_name) {
-  const std::string table = QuoteIdentifier(table_name);
-  const std::string copy = QuoteIdentifier(kMarkedCopyPrefix + table_name);
+SqlStatus DropRebuiltTable(Instance& instance, SqlAuthorizer& authorizer,
+                           const std::string& table_name) {
   // Unlike the PRAGMA, this also works in a transaction.
   SetHandleOption(instance, SQLITE_DBCONFIG_ENABLE_FKEY, false);
-  const auto dropped = QueryText(instance, fmt::format("DROP TABLE main.{}", table));
+  const auto dropped = QueryText(instance, "DROP TABLE main." + QuoteIdentifier(table_name));
   SetHandleOption(instance, SQLITE_DBCONFIG_ENABLE_FKEY, true);
   RETURN_IF_ERROR(dropped);
-  // The second rename changes the references of the child tables.
-  auto renamed = QueryText(
-      instance,
-      fmt::format("ALTER TABLE main.{0} RENAME TO {1}; ALTER TABLE main.{1} RENAME TO {0}", copy,
-                  table));
-  if (!renamed && renamed.error().code == "SQLITE_ERROR") {
-    renamed.error().message.insert(
-        0, fmt::format("after DROP TABLE {}, its copy {} could not be renamed: ", table, copy));
-  }
-  RETURN_IF_ERROR(renamed);
-  return {};
+  RETURN_IF_ERROR(CheckCopyCanBeRenamed(instance, table_name));
+  const auto is_dropped_table = [&](const std::string& parent_name) {
+    return absl::EqualsIgnoreCase(parent_name, table_name);
+  };
+  return authorizer.RunTrusted(
+      [&] { return MoveReferences(instance, is_dropped_table, kMarkedCopyPrefix + table_name); });
 }
 
 SqlResult<std::optional<std::string>> FindRecreatedTable(Instance& instance, std::string_view sql,
@@ -247,27 +297,15 @@ SqlResult<std::optional<std::string>> FindRecreatedTable(Instance& instance, std
 
 SqlStatus RestoreReferences(Instance& instance, const std::string& table_name,
                             const SessionPragmas& pragmas) {
-  const std::string table = QuoteIdentifier(table_name);
-  const std::string copy = QuoteIdentifier(kCopyPrefix + table_name);
-  const auto rename_table = [&](const std::string& source, const std::string& target) {
-    return QueryText(instance, fmt::format("ALTER TABLE main.{} RENAME TO {}", source, target));
-  };
-  ASSIGN_OR_RETURN(const bool has_copy, HasSchemaObject(instance, kCopyPrefix + table_name));
+  const std::string copy_name = kCopyPrefix + table_name;
+  ASSIGN_OR_RETURN(const bool has_copy, HasSchemaObject(instance, copy_name));
   if (has_copy && pragmas.EnforcesForeignKeys())
     RETURN_IF_ERROR(CheckCopyHasNoChildRows(instance, table_name));
-  if (!has_copy)
-    RETURN_IF_ERROR(QueryText(instance, fmt::format("CREATE TABLE main.{}(id)", copy)));
-  // A legacy rename changes no view or trigger, and changes references only with foreign keys on.
-  SetHandleOption(instance, SQLITE_DBCONFIG_LEGACY_ALTER_TABLE, true);
-  SetHandleOption(instance, SQLITE_DBCONFIG_ENABLE_FKEY, true);
-  auto result = rename_table(copy, table);
-  SetHandleOption(instance, SQLITE_DBCONFIG_ENABLE_FKEY, false);
-  if (result)
-    result = has_copy ? rename_table(table, copy) : QueryText(instance, "DROP TABLE main." + table);
-  SetHandleOption(instance, SQLITE_DBCONFIG_ENABLE_FKEY, pragmas.EnforcesForeignKeys());
-  SetHandleOption(instance, SQLITE_DBCONFIG_LEGACY_ALTER_TABLE, UsesLegacyAlterTable(pragmas));
-  RETURN_IF_ERROR(result);
-  return {};
+  const auto is_marked = [&](const std::string& parent_name) {
+    return parent_name.starts_with(kMarkedCopyPrefix) &&
+           absl::EqualsIgnoreCase(parent_name, copy_name);
+  };
+  return MoveReferences(instance, is_marked, table_name);
 }
 
 }  // namespace wakedb

@@ -4,6 +4,7 @@
 // dropping it, and renaming the copy. They can send each statement, and the PRAGMA that turns
 // foreign keys off, on its own stream (journal/schema-migrations.md).
 
+#include "sql/authorizer.h"
 #include "sql/drop_table_guard.h"
 #include "sql/pragmas.h"
 
@@ -30,16 +31,17 @@ SqlResult<DropMode> SelectDropMode(Instance& instance, const DroppedTable& table
 // For kReplaceWithCopy. Drops the table without foreign key actions, and makes its child tables
 // reference the copy, so their keys stay enforced until the copy is renamed. The caller must roll
 // back after an error.
-SqlStatus DropRebuiltTable(Instance& instance, const std::string& table_name);
+SqlStatus DropRebuiltTable(Instance& instance, SqlAuthorizer& authorizer,
+                           const std::string& table_name);
 
 // DropRebuiltTable() relies on a rename of the copy that moves those references back. If `sql`
 // gives the name of a dropped table to a table in any other way, this returns that name.
 SqlResult<std::optional<std::string>> FindRecreatedTable(Instance& instance, std::string_view sql,
                                                          const SessionPragmas& pragmas);
 
-// Precedes such a statement, and makes the children of the copy reference `table_name` again. With
-// foreign keys on, it fails if a child row would lose its parent. The caller must exempt it from
-// the authorizer, and roll back after an error of either.
+// Precedes such a statement, and makes the keys that the drop has moved reference `table_name`
+// again. With foreign keys on, it fails if a child row would lose its parent. The caller must
+// exempt it from the authorizer, and roll back after an error of either.
 SqlStatus RestoreReferences(Instance& instance, const std::string& table_name,
                             const SessionPragmas& pragmas);
 

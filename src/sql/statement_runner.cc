@@ -483,7 +483,9 @@ SqlStatus StatementRunner::ExecuteStatement(PreparedStatement& prepared, Stateme
     ASSIGN_OR_RETURN(const DropMode drop_mode, SelectDropMode(instance_, *table, conditions));
     // The authorizer replaces `table` when it sees the nested DROP TABLE.
     if (drop_mode == DropMode::kReplaceWithCopy)
-      return RunNestedDrop([&, name = table->name] { return DropRebuiltTable(instance_, name); });
+      return RunNestedDrop([&, name = table->name] {
+        return DropRebuiltTable(instance_, connection_.authorizer, name);
+      });
     if (IsMigrationHistoryTable(*table))
       return RunNestedDrop([&] { return DropMigrationHistory(instance_); });
   }

@@ -193,6 +193,44 @@ SQL_TEST(RebuildGuardTest, KeepsReferencesAndPragmasIfARecreationFails) {
   EXPECT_EQ(session.QueryValue("PRAGMA legacy_alter_table"), Value(0));
 }
 
+SQL_TEST(RebuildGuardTest, DropKeepsTheNameOfTheCopyAndTheChangeCounts) {
+  TestDatabase database;
+  TestSession(database).RunScript(R"(
+      CREATE TABLE item(id INTEGER PRIMARY KEY); CREATE TABLE part(id REFERENCES item);
+      CREATE TABLE __new_Item(id INTEGER PRIMARY KEY AUTOINCREMENT, code UNIQUE);
+      INSERT INTO item VALUES (1); INSERT INTO __new_Item VALUES (1, 1))");
+  constexpr char kCopySql[] = R"(
+      SELECT group_concat(name || ifnull(sql, '')) || (SELECT name FROM sqlite_sequence)
+      FROM sqlite_master WHERE tbl_name = '__new_Item')";
+  TestSession session(database);
+  const Value expected_schema = session.QueryValue(kCopySql);
+  for (const char* sql : {"DROP TABLE item", "CREATE TABLE item(id INTEGER PRIMARY KEY)"}) {
+    session.RunScript(sql);
+    EXPECT_EQ(session.QueryValue(kCopySql), expected_schema) << sql;
+    EXPECT_EQ(session.QueryValue("SELECT changes() + total_changes()"), Value(0)) << sql;
+  }
+}
+
+SQL_TEST(RebuildGuardTest, MovesOnlyTheReferencesToTheDroppedTable) {
+  TestDatabase database;
+  TestSession session(database);
+  session.RunScript(R"(
+      CREATE TABLE "i""m"(id INTEGER PRIMARY KEY); CREATE TABLE "__new_i""m"(id INTEGER PRIMARY KEY);
+      CREATE TABLE part(a REFERENCES[I"M](id), b REFERENCES "__new_i""m",
+        c DEFAULT 'REFERENCES "i""m"' references /* REFERENCES */ 'i"m',
+        d, FOREIGN KEY (d) REFERENCES `i"m`);
+      DROP TABLE "i""m")");
+  constexpr char kParentsSql[] =
+      R"(SELECT group_concat("table", ' ' ORDER BY "from") FROM pragma_foreign_key_list('part'))";
+  EXPECT_EQ(session.QueryValue(kParentsSql), Value(R"(__NeW_i"m __new_i"m __NeW_i"m __NeW_i"m)"));
+  session.RunScript(R"(BEGIN; CREATE TABLE "i""m"(id INTEGER PRIMARY KEY))");
+  EXPECT_EQ(session.QueryValue(kParentsSql), Value(R"(i"m __new_i"m i"m i"m)"));
+  EXPECT_EQ(session.QueryValue("SELECT dflt_value FROM pragma_table_info('part') WHERE cid = 2"),
+            Value(R"('REFERENCES "i""m"')"));
+  session.RunScript("ROLLBACK");
+  EXPECT_EQ(session.QueryValue(kParentsSql), Value(R"(__NeW_i"m __new_i"m __NeW_i"m __NeW_i"m)"));
+}
+
 SQL_TEST(RebuildGuardTest, KeepsAParentWhoseCopyCannotBeRenamed) {
   for (const char* prefix : {"", "BEGIN"}) {
     TestDatabase database;
