@@ -24,15 +24,16 @@ The answer is `OUTCOME_UNKNOWN`, because the results are not stored.
 
 A baton never expires, so the keys must. After 2 minutes, a repetition looks like the first write of an idle stream. Refusing all those would fail one write of each idle connection in every rolling restart.
 
-Above 1,024 keys, the oldest are evicted. Running a request whose key may be evicted would bring the bug back under load, so the snapshot keeps the highest evicted LSN, and an older baton is refused if its node cannot vouch for it.
-A paused node does vouch for its own copy, although an orphaned copy has run meanwhile. So the keys of orphaned requests are evicted last. The model shows that both rules are needed.
-That case still runs twice if over 512 orphaned writes and 1,024 in total commit during the pause.
+Above 1,024 keys in a snapshot, and 16,384 in the primary's memory, the oldest are evicted. A request whose key may be evicted runs, as in 0.4.0.
+The first design refused it if its node could not vouch for it. That was the option rejected above, for any database with over 8.5 keyed writes per second ([check-707](bugs/check-707-restart-fails-idle-connections.md), which has the other options).
+A paused node vouches for its own copy, although an orphaned copy has run meanwhile. So the keys of orphaned requests are evicted last. The model shows that this rule is needed.
+That case still runs twice if orphaned writes fill half of the capacity during the pause, and all writes the whole.
 
 The record in a peer's memory stays, because it also works below format level 5.
 
 ## Result
 
-Forty clients sent each write twice, to random nodes and up to 3 s apart, while three nodes were killed five times and paused once. Before, 50 of 1,523 writes ran twice. After, none of 1,536 did. Neither run lost one.
+Forty clients sent each write twice, to random nodes and up to 3 s apart, while three nodes were killed five times and paused once. Before, 50 of 1,523 writes ran twice. After, none of 1,536 did. Neither run lost one. That was the first design, and the run was not repeated.
 
 ## Cost
 
@@ -40,8 +41,7 @@ Forty clients sent each write twice, to random nodes and up to 3 s apart, while 
 |---|---|
 | A commit of a request with a baton, except a plain `COMMIT` | 8 bytes. The node's CPU time was 700 and 826 µs, against 896 and 773 before, on a machine with a load of 50. |
 | The manifest, and each copy of its snapshot | 18 bytes for each such commit of the 2 minutes before the last flush: at most 18 KB. |
-| A primary's memory | At most 64 KB, and nothing before its first such request. |
-| Availability | If a database has had over 1,024 such commits in 2 minutes, and since a stream's last response, that stream's first write after its node has stopped gets `OUTCOME_UNKNOWN` without running. |
+| A primary's memory | 32 bytes for each key, about 1 MB at most, and nothing before its first such request. |
 | Format | Level 5. A cluster below it refuses to restore a backup of that level. |
 
 ## Requests without a baton

@@ -25,4 +25,4 @@ They send it the `close` with which a stream moves, so no peer message changes. 
 - **Symptom:** That record is in memory. If its node stopped between the two requests, the write ran twice.
 - **Fix:** From format level 5, the commit stores a key of its request ([design and cost](../repeated-requests.md)).
 - **Tests:** `RepeatedRequest.*`, `DriverGuardsTest.WriteIsNotRepeatedAfterItsNodeHasStopped`, `streams/write-runs-once-after-its-node-stops.js`, `specs/repeated_requests.pml`.
-- **Open:** A request without a baton (`open/client-50`), and a repetition after 2 minutes. The design has the reasons.
+- **Open:** A request without a baton and one whose key is evicted (both in `open/client-50`), and a repetition after 2 minutes. The design has the reasons.

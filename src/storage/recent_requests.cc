@@ -15,7 +15,7 @@ int64_t ToUnixSeconds(WallTime time) {
 }  // namespace
 
 void RecentRequests::AddRequest(const RequestKey& key, Lsn lsn, WallTime commit_time) {
-  if (entries_.size() >= kMaxCount + kMaxCount / 4 ||
+  if (entries_.size() >= max_count_ + max_count_ / 4 ||
       (!entries_.empty() &&
        entries_.front().expiry_seconds < ToUnixSeconds(commit_time) - kRetentionTime / 4s)) {
     TrimEntries(commit_time);
@@ -35,35 +35,27 @@ void RecentRequests::TrimEntries(WallTime current_time) {
   const int64_t current_seconds = ToUnixSeconds(current_time);
   std::erase_if(entries_,
                 [&](const Entry& entry) { return entry.expiry_seconds < current_seconds; });
-  if (evicted_expiry_seconds_ < current_seconds) {
-    evicted_lsn_ = 0;
-    evicted_expiry_seconds_ = 0;
-  }
-  if (entries_.size() <= kMaxCount) return;
+  if (entries_.size() <= max_count_) return;
   // The baton's own node may still run its copy of an orphaned request, and does not know that
   // there is another. So those entries are evicted only if they take over half of the capacity.
-  size_t excess_count = entries_.size() - kMaxCount;
+  size_t excess_count = entries_.size() - max_count_;
   size_t orphan_count =
       std::ranges::count_if(entries_, [](const Entry& entry) { return entry.key.is_orphaned; });
   std::erase_if(entries_, [&](const Entry& entry) {
-    if (excess_count == 0 || (entry.key.is_orphaned && orphan_count <= kMaxCount / 2)) return false;
+    if (excess_count == 0 || (entry.key.is_orphaned && orphan_count <= max_count_ / 2))
+      return false;
     --excess_count;
     orphan_count -= entry.key.is_orphaned;
-    evicted_lsn_ = std::max(evicted_lsn_, entry.lsn);
-    evicted_expiry_seconds_ = std::max(evicted_expiry_seconds_, entry.expiry_seconds);
     return true;
   });
 }
 
-RecentRequests::Match RecentRequests::FindRequest(const RequestKey& key, Lsn prior_lsn,
-                                                  WallTime current_time) const {
+bool RecentRequests::HasRequest(const RequestKey& key, Lsn prior_lsn) const {
   for (const Entry& entry : std::views::reverse(entries_)) {
     if (entry.lsn <= prior_lsn) break;
-    if (entry.key.hash == key.hash) return Match::kCommitted;
+    if (entry.key.hash == key.hash) return true;
   }
-  const bool may_be_evicted =
-      prior_lsn < evicted_lsn_ && ToUnixSeconds(current_time) <= evicted_expiry_seconds_;
-  return key.is_orphaned && may_be_evicted ? Match::kEvicted : Match::kAbsent;
+  return false;
 }
 
 }  // namespace wakedb

@@ -24,24 +24,21 @@ class RecentRequests {
  public:
   // Twice the default read timeout of nginx, after which that proxy repeats a request.
   static constexpr Duration kRetentionTime = 2min;
+  // The capacity in a snapshot.
   static constexpr size_t kMaxCount = 1024;
 
-  enum class Match : uint8_t {
-    kAbsent,
-    kCommitted,
-    // The request is orphaned, and an entry that kMaxCount has evicted may be its own.
-    kEvicted,
-  };
+  // It is not serialized.
+  void SetMaxCount(size_t max_count) { max_count_ = max_count; }
 
-  // LSNs must ascend. Can leave more than kMaxCount entries, up to a quarter more.
+  // LSNs must ascend. Can exceed the capacity by up to a quarter.
   void AddRequest(const RequestKey& key, Lsn lsn, WallTime commit_time);
   // Adds the records that have a key, and then calls TrimEntries() with the last one's time.
   void AddRecords(std::span<const RecordRef> records);
   // Applies both limits.
   void TrimEntries(WallTime current_time);
 
-  // The request cannot have committed at or before `prior_lsn`.
-  Match FindRequest(const RequestKey& key, Lsn prior_lsn, WallTime current_time) const;
+  // The request cannot have committed at or before `prior_lsn`. False for an evicted key.
+  bool HasRequest(const RequestKey& key, Lsn prior_lsn) const;
   size_t GetCount() const { return entries_.size(); }
 
   bool operator==(const RecentRequests&) const = default;
@@ -58,12 +55,10 @@ class RecentRequests {
   };
 
   std::vector<Entry> entries_;
-  // The maxima of the entries that were evicted before their expiry.
-  Lsn evicted_lsn_ = 0;
-  int64_t evicted_expiry_seconds_ = 0;
+  size_t max_count_ = kMaxCount;
 
  public:
-  WAKEDB_FIELDS(entries_, evicted_lsn_, evicted_expiry_seconds_)
+  WAKEDB_FIELDS(entries_)
 };
 
 }  // namespace wakedb

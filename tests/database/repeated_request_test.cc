@@ -97,19 +97,41 @@ TEST(RepeatedRequest, DoesNotReportAConflictWithItsOwnCommit) {
   });
 }
 
-TEST(RepeatedRequest, EvictionRefusesOnlyOlderOrphansUntilItExpires) {
+TEST(RepeatedRequest, ScriptDoesNotReportAConflictWithItsOwnCommit) {
+  for (const char* begin_sql : {"BEGIN", "BEGIN IMMEDIATE", "BEGIN CONCURRENT"}) {
+    RunWithCluster({}, [&](TestCluster& cluster) {
+      ASSERT_OK(cluster.CreateItemsDatabase("us-0"));
+      QueryRequest request{.repeatable = RepeatableRequest{{.hash = 7}}};
+      request.program.steps.push_back(
+          {.kind = Step::Kind::kSequence,
+           .sql = fmt::format("{}; INSERT INTO items VALUES (1, 'item'); COMMIT", begin_sql)});
+      ASSERT_OK(TestCluster::Client(cluster, "us-0", "db").SendRequest(request));
+      for (const std::string& node_id : cluster.ListNodeIds()) {
+        TestCluster::Client client(cluster, node_id, "db");
+        EXPECT_TRUE(IsRefused(client.SendRequest(request))) << begin_sql;
+        // The refused copy has released the write lock.
+        const TimePoint start_time = GetTime();
+        EXPECT_OK(cluster.ExecuteSql(node_id, {kInsertItem}));
+        EXPECT_LT(GetTime() - start_time, 1s);
+      }
+    });
+  }
+}
+
+TEST(RepeatedRequest, EvictionSparesOrphansAndRefusesNoNewRequest) {
   RunWithCluster({}, [](TestCluster& cluster) {
     const std::string owner = cluster.CreateItemsDatabase("us-0").value().response.node_id;
     ASSERT_OK(SendCopy(cluster, owner, {{.hash = 1, .is_orphaned = true}}));
-    const Lsn evicted_lsn = SendCopy(cluster, owner, {{.hash = 2}}).value().response.token.lsn;
+    ASSERT_OK(SendCopy(cluster, owner, {{.hash = 2}}));
     TaskGroup writers;
-    for (uint64_t index = 0; index < RecentRequests::kMaxCount; ++index, SleepFor(5ms))
+    for (uint64_t index = 0; index < 2 * RecentRequests::kMaxCount; ++index, SleepFor(5ms))
       writers.SpawnTask([&, index] { EXPECT_OK(SendCopy(cluster, owner, {{100 + index}})); });
     writers.JoinAll();
+    // The primary's memory has more keys than the snapshot.
+    EXPECT_TRUE(IsRefused(SendCopy(cluster, owner, {{2, true}})));
     SleepDatabase(cluster, owner);
     EXPECT_TRUE(IsRefused(SendCopy(cluster, owner, {{.hash = 1}})));
-    EXPECT_TRUE(IsRefused(SendCopy(cluster, owner, {{2, true}, evicted_lsn - 1})));
-    EXPECT_OK(SendCopy(cluster, owner, {{3, true}, evicted_lsn + 10}));
+    EXPECT_OK(SendCopy(cluster, owner, {{3, true}}));
     EXPECT_OK(SendCopy(cluster, owner, {{.hash = 4}}));
 
     SleepFor(RecentRequests::kRetentionTime + 2s);

@@ -182,6 +182,28 @@ TEST_F(DriverGuardsTest, WriteIsNotRepeatedAfterItsNodeHasStopped) {
   }
 }
 
+TEST_F(DriverGuardsTest, UsedBatonIsRefusedAfterItsStreamHasExpired) {
+  // With the second node, the write moves the stream, which closes it on the first.
+  for (const size_t write_node_index : {0, 1}) {
+    nodes = {};
+    node_index = 0;
+    RunWithNodes([&] {
+      const Json used_baton = GetBodyField(SendVersion3({MakeExecute("SELECT 1")}), "/baton");
+      node_index = write_node_index;
+      const Json baton = GetBodyField(SendVersion3({MakeExecute(kInsert)}, used_baton), "/baton");
+      SleepFor(RecentRequests::kRetentionTime - 10s);
+      // The key of its commit would give OUTCOME_UNKNOWN, but can be evicted.
+      for (node_index = 0; node_index < 2; ++node_index) {
+        EXPECT_EQ(GetBodyField(SendVersion3({MakeExecute(kInsert)}, used_baton), "/code"),
+                  "STREAM_EXPIRED");
+      }
+      node_index = write_node_index;
+      EXPECT_EQ(SendVersion3({MakeExecute(kInsert)}, baton).status, 200);
+      EXPECT_EQ(CountRows(), 2);
+    });
+  }
+}
+
 TEST_F(DriverGuardsTest, BatonOfALostTransactionRunsOneWriteOnAllNodes) {
   RunWithNodes([&] {
     // Enough streams for each node to record some batons.

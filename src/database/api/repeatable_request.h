@@ -18,11 +18,10 @@ struct RepeatableRequest {
 inline constexpr std::string_view kRepeatedRequestMessage = "the request was not run";
 
 // It is kOutcomeUnknown, because the client gets it in place of the other copy's response.
-inline std::unexpected<Error> MakeRepeatedRequestError(bool is_certain) {
-  return MakeError(ErrorCode::kOutcomeUnknown, "{}, because {}", kRepeatedRequestMessage,
-                   is_certain ? "an equal request with the same baton has already written"
-                              : "the node of its baton is unavailable, and the database has had "
-                                "too many commits since to rule out that it has already written");
+inline std::unexpected<Error> MakeRepeatedRequestError() {
+  return MakeError(ErrorCode::kOutcomeUnknown,
+                   "{}, because an equal request with the same baton has already written",
+                   kRepeatedRequestMessage);
 }
 
 inline bool IsRepeatedRequestError(const Error& error) {

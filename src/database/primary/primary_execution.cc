@@ -41,9 +41,10 @@ class PrimaryExecution {
     Status executed = driver_.ExecuteProgram(context);
     if (!executed && host_.HasStoppedForIndexRebuild()) executed = RestartAfterRebuild(context);
     RecordUsage(context, executed);
-    // The other copy's commit can leave this one a constraint error, or no row to change.
+    // The other copy's commit can leave this one a constraint error, or no row to change. That
+    // error can end a script before its COMMIT. A refusal rolls the open transaction back.
     if (executed && query_.request.repeatable && !query_.envelope.is_stateless_read &&
-        !HasCommitted() && !binding_.IsInTransaction()) {
+        !HasCommitted()) {
       RETURN_IF_ERROR(primary_.GetRepetitionGuard().CheckRequest(*query_.request.repeatable));
     }
     // A missing layer is damage only if this is still the owner: a successor collects old layers.

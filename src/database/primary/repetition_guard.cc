@@ -9,19 +9,17 @@ Status RepetitionGuard::CheckRequest(const RepeatableRequest& request) {
   // A flush between the two reads drops the records.
   while (!requests_) {
     const std::shared_ptr<const StoredSnapshot> base = pages_.GetBase();
-    if (const auto records = pages_.GetRecordsAfter(base->commit.lsn, SIZE_MAX))
-      requests_.emplace(base->recent_requests).AddRecords(*records);
+    if (const auto records = pages_.GetRecordsAfter(base->commit.lsn, SIZE_MAX)) {
+      requests_.emplace(base->recent_requests).SetMaxCount(kMaxKeyCount);
+      requests_->AddRecords(*records);
+    }
   }
-  const RecentRequests::Match match =
-      requests_->FindRequest(request.key, request.prior_lsn, clock_.GetCurrentTime());
+  if (!requests_->HasRequest(request.key, request.prior_lsn)) return {};
   lock.unlock();
-  if (match == RecentRequests::Match::kAbsent) return {};
-  const bool is_certain = match == RecentRequests::Match::kCommitted;
   RegisterCounter("wakedb_repeated_requests_total",
-                  "Requests that were refused because a copy has committed, or may have.",
-                  {{"match", is_certain ? "committed" : "evicted"}})
+                  "Requests that were refused because a copy has committed.")
       .Increment();
-  return MakeRepeatedRequestError(is_certain);
+  return MakeRepeatedRequestError();
 }
 
 void RepetitionGuard::RecordCommit(const RequestKey& key, Lsn lsn) {

@@ -12,6 +12,9 @@ namespace wakedb {
 // Refuses a request of which another copy has committed (A9). Thread-safe, and never suspends.
 class RepetitionGuard {
  public:
+  // Memory costs less than the snapshot, which each flush writes.
+  static constexpr size_t kMaxKeyCount = 16 * RecentRequests::kMaxCount;
+
   // `pages` must show every commit of earlier primaries.
   RepetitionGuard(PageStore& pages, const CommitClock& clock) : pages_(pages), clock_(clock) {}
 

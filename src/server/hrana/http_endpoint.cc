@@ -354,8 +354,8 @@ void HranaHttpEndpoint::ReinstateBaton(const Request& request, const NodeRef& no
   const std::stop_source finished;
   SpawnFiber([this, node, finished, name = std::string(request.database_name),
               baton = *request.pipeline.baton] {
-    // By then the stream has expired, which has the same effect.
-    const TimePoint deadline = GetTime() + context_.options.stream_idle_timeout;
+    // By then the record of the baton's use has expired, which has the same effect.
+    const TimePoint deadline = GetTime() + GetUsedBatonRetentionTime(context_.options);
     Backoff backoff;
     while (!ReportBatonEvent(peers_, *node, BatonEvent::kLostResponse, name, baton, deadline) &&
            !IsNodeDown(membership_, node->id) && backoff.WaitBeforeRetry(deadline)) {

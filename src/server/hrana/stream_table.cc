@@ -44,7 +44,7 @@ Result<HttpStream*> StreamTable::AcquireStream(const Baton& baton, std::string_v
     const auto found = entries_by_number_.find(baton.stream_number);
     if (found == entries_by_number_.end()) {
       if (baton.checkpoint.state.IsResumable() &&
-          !closed_stream_numbers_.contains(baton.stream_number)) {
+          !HasUsedBaton(baton.stream_number, baton.sequence_number)) {
         ASSIGN_OR_RETURN(HttpStream* const stream, AddEntry(baton.stream_number, database_name));
         stream->sequence_number = baton.sequence_number;
         return stream;
@@ -114,28 +114,37 @@ void StreamTable::CloseStream(const HttpStream& stream) {
   EntryList removed;
   const std::lock_guard lock(mutex_);
   RemoveEntry(entries_by_number_.at(stream.stream_number), removed);
-  AddTombstone(stream.stream_number);
+  AddTombstone(stream.stream_number, stream.sequence_number + 1, GetTime());
   released_.NotifyAll();
 }
 
 Status StreamTable::ClaimForeignBaton(std::string_view baton_text) {
   const uint64_t stream_number = ComputeForeignStreamNumber(baton_text);
   const std::lock_guard lock(mutex_);
-  if (AddTombstone(stream_number)) return {};
-  return MakeError(ErrorCode::kStreamExpired, "the baton was already used");
+  if (HasUsedBaton(stream_number, /*sequence_number=*/0))
+    return MakeError(ErrorCode::kStreamExpired, "the baton was already used");
+  AddTombstone(stream_number, /*next_sequence_number=*/1, GetTime());
+  return {};
 }
 
 void StreamTable::ReleaseForeignBaton(std::string_view baton_text) {
   const uint64_t stream_number = ComputeForeignStreamNumber(baton_text);
   const std::lock_guard lock(mutex_);
-  closed_stream_numbers_.erase(stream_number);
+  tombstones_.erase(stream_number);
 }
 
-bool StreamTable::AddTombstone(uint64_t stream_number) {
-  if (!closed_stream_numbers_.insert(stream_number).second) return false;
-  tombstones_.emplace_back(GetTime() + options_.stream_idle_timeout, stream_number);
-  if (tombstones_.size() > options_.max_streams) RemoveOldestTombstone();
-  return true;
+bool StreamTable::HasUsedBaton(uint64_t stream_number, uint64_t sequence_number) const {
+  const auto found = tombstones_.find(stream_number);
+  return found != tombstones_.end() && sequence_number < found->second.next_sequence_number &&
+         GetTime() < found->second.expiry_time;
+}
+
+void StreamTable::AddTombstone(uint64_t stream_number, uint64_t next_sequence_number,
+                               TimePoint last_use_time) {
+  const TimePoint expiry_time = last_use_time + GetUsedBatonRetentionTime(options_);
+  tombstones_[stream_number] = {next_sequence_number, expiry_time};
+  tombstone_queue_.emplace_back(expiry_time, stream_number);
+  if (tombstone_queue_.size() > options_.max_streams) RemoveOldestTombstone();
 }
 
 Status StreamTable::ReinstateBaton(const Baton& baton) {
@@ -143,15 +152,20 @@ Status StreamTable::ReinstateBaton(const Baton& baton) {
   const std::lock_guard lock(mutex_);
   const auto found = entries_by_number_.find(baton.stream_number);
   if (found == entries_by_number_.end()) {
-    closed_stream_numbers_.erase(baton.stream_number);
+    const auto tombstone = tombstones_.find(baton.stream_number);
+    if (tombstone != tombstones_.end() &&
+        tombstone->second.next_sequence_number == baton.sequence_number + 1)
+      tombstone->second.next_sequence_number = baton.sequence_number;
     return {};
   }
   const EntryList::iterator entry = found->second;
   if (entry->is_keeping_alive ||
       (entry->is_acquired && entry->stream.sequence_number == baton.sequence_number))
     return MakeError(ErrorCode::kUnavailable, "the baton's request is still running");
-  if (!entry->is_acquired && entry->stream.sequence_number == baton.sequence_number + 1)
+  if (!entry->is_acquired && entry->stream.sequence_number == baton.sequence_number + 1) {
     RemoveEntry(entry, removed);
+    AddTombstone(baton.stream_number, baton.sequence_number, GetTime());
+  }
   return {};
 }
 
@@ -171,8 +185,11 @@ void StreamTable::KeepStreamAlive(const Baton& baton) {
 }
 
 void StreamTable::RemoveOldestTombstone() {
-  closed_stream_numbers_.erase(tombstones_.front().second);
-  tombstones_.pop_front();
+  const auto [expiry_time, stream_number] = tombstone_queue_.front();
+  tombstone_queue_.pop_front();
+  const auto found = tombstones_.find(stream_number);
+  if (found != tombstones_.end() && found->second.expiry_time == expiry_time)
+    tombstones_.erase(found);
 }
 
 void StreamTable::CloseExpiredStreams() {
@@ -180,9 +197,16 @@ void StreamTable::CloseExpiredStreams() {
   const TimePoint now = GetTime();
   const std::lock_guard lock(mutex_);
   while (!idle_entries_.empty() && idle_entries_.front().expiry_time <= now) {
+    const Entry& entry = idle_entries_.front();
+    // The first baton of a stream has the sequence number 1.
+    if (entry.stream.sequence_number > 1) {
+      AddTombstone(entry.stream.stream_number, entry.stream.sequence_number,
+                   entry.expiry_time - options_.stream_idle_timeout);
+    }
     RemoveEntry(idle_entries_.begin(), removed);
   }
-  while (!tombstones_.empty() && tombstones_.front().first <= now) RemoveOldestTombstone();
+  while (!tombstone_queue_.empty() && tombstone_queue_.front().first <= now)
+    RemoveOldestTombstone();
 }
 
 void StreamTable::RemoveEntry(EntryList::iterator entry, EntryList& removed) {

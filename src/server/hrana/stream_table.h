@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <list>
@@ -39,6 +38,11 @@ struct HttpStream {
   std::atomic<TimePoint> cursor_progress_time = TimePoint::min();
 };
 
+// How long a node refuses a baton after its use.
+inline Duration GetUsedBatonRetentionTime(const HranaOptions& options) {
+  return std::max(options.stream_idle_timeout, RecentRequests::kRetentionTime);
+}
+
 // A node's HTTP streams that outlive a request. A stream is either idle or acquired by one request,
 // which must pass it to ReleaseStream() or CloseStream(). Thread-safe.
 class StreamTable {
@@ -69,8 +73,8 @@ class StreamTable {
   // again. Fails with kUnavailable while a request has the stream.
   Status ReinstateBaton(const Baton& baton);
 
-  // Records for `stream_idle_timeout` the use of a baton that another process has issued. Fails
-  // with kStreamExpired if it is recorded already.
+  // Records the use of a baton that another process has issued. Fails with kStreamExpired if it is
+  // recorded already.
   Status ClaimForeignBaton(std::string_view baton_text);
   void ReleaseForeignBaton(std::string_view baton_text);
 
@@ -92,10 +96,17 @@ class StreamTable {
     std::stop_source rollback_source;
   };
   using EntryList = std::list<Entry>;
+  // What remains of a closed or expired stream, whose used batons must not open it again.
+  struct Tombstone {
+    // Every lower one was used.
+    uint64_t next_sequence_number = 0;
+    TimePoint expiry_time;
+  };
 
   Result<HttpStream*> AddEntry(uint64_t stream_number, std::string_view database_name);
-  // Returns false if `stream_number` has one.
-  bool AddTombstone(uint64_t stream_number);
+  bool HasUsedBaton(uint64_t stream_number, uint64_t sequence_number) const;
+  // Replaces any earlier tombstone of the stream.
+  void AddTombstone(uint64_t stream_number, uint64_t next_sequence_number, TimePoint last_use_time);
   void RemoveOldestTombstone();
   // Moves the entry to `removed`, so that its session is destroyed outside the lock.
   void RemoveEntry(EntryList::iterator entry, EntryList& removed);
@@ -107,9 +118,9 @@ class StreamTable {
   // In order of expiry.
   EntryList idle_entries_;
   absl::flat_hash_map<uint64_t, EntryList::iterator> entries_by_number_;
-  // Recently closed streams, whose used batons must not open them again, with their expiry times.
-  std::deque<std::pair<TimePoint, uint64_t>> tombstones_;
-  absl::flat_hash_set<uint64_t> closed_stream_numbers_;
+  absl::flat_hash_map<uint64_t, Tombstone> tombstones_;
+  // Their expiry times and stream numbers in order of addition, including replaced ones.
+  std::deque<std::pair<TimePoint, uint64_t>> tombstone_queue_;
   uint64_t next_stream_number_ = 0;
 };
 
