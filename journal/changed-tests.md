@@ -42,6 +42,7 @@ with the one that first showed its bug, where that was kept. It ran only the scr
 | `core-90`, `core-92`, two `TailMemory` tests | They count inherited tails and uploaded bytes instead of refusals, and use the new threshold. | **Looser.** They still fail without the fix, and the original scripts pass. `core-110` shows the refusals that remain. |
 | `history.detects_no_seal` | The checker also reports two concurrent acknowledgements at one position. | **Less specific.** The build that acknowledges early triggered the new rule in 3 of 3 runs, and the old one in 1. No correct history can fail it. |
 | Counts of pins, and `F1IdleStreamKeepsItsLeaseWithoutPuts` | They include a pin's copy and a stream's marker. | As strict. |
+| `Ownership.ClaimWithUnknownOutcomeIsNotConfirmedByItsEpoch` | Its two writes wait for the same relocation, and it required one order. It now requires distinct rowids, and both rows through both nodes. | Not yet checked by another. It failed when a change shifted the random numbers. |
 
 ## Limits of the check for hangs
 

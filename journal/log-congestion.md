@@ -123,6 +123,41 @@ The last row's p99 is still 3 to 9 s for 1 MB, so **an overload that long takes 
 "Late" first meant 500 ms, which raised the p50 of 700 kB on a store with PUTs of 2 s from 2.0 to 4.9 s. It now means later than the window's interval.
 A timeout of up to 25 s changed nothing in the last row. A queue of four windows made 8 of 1,875 commits fail in the script of `record-602`.
 
+### Flushes in a long overload
+
+The script of `core-623` has flushes, which the simulation lacks. A flush stores the tail's records for restores, and its pages. So the script's load of 40% needs over 80% of the link in the long run, and its burst leaves flushes of over 200 MB.
+
+| Change | Rule |
+|---|---|
+| Timeout | `UploadPacer` measures how much longer large PUTs take than small ones. A transfer's PUT gets eight times that time, and at most 60 s. One stalled request does not count. |
+| Pacing | While large commits upload at 1/k of 5 MB/s, transfers start at 1/k of the commits' rate, and at least an eighth. The estimate halves in 4 s without commits, because writers may be waiting for a flush. |
+| Round trip | The log's round trip is at most the latency of a small PUT, such as a heartbeat. Slots on a saturated link are steady too, so that test alone let all nodes raise each other's windows. |
+| Queue | The limit of queued bulk bytes is divided by the number of intervals that a slot took because of its size. |
+
+In `UploadPacerTest`, eight nodes saturate 5 MB/s with commits, and flush 96 MB:
+
+| | Neither | Only the timeout | Only pacing | Both |
+|---|---|---|---|---|
+| Attempted MB | 896 | 96 | 448 | 96 |
+| Commit p50, s | 6.5 | 6.4 | 3.2 | 2.8 |
+
+The last two rules reduce the backlog of `SaturatedUplinkIsNotTakenForASlowStore` from 344 records to at most 35. With real processes on a busy machine, one run per row:
+
+| Rules | Commits that succeed 10 to 20 s after the burst, and that fail | Later | Attempted MB of slots, per confirmed MB | Failed attempts of flushes |
+|---|---|---|---|---|
+| Before | 1; 18 | | 1.5 | |
+| The same | 5; 22 | | 1.4 | 70 of 72 |
+| Timeout and pacing | 0; 48 | None succeeds until 50 s | 1.7 | 0 |
+| All | 20; 4 | None fails. The p50 is 1.8 to 7.2 s until 40 s. | 1.1 | 0 |
+| The same | 22; 0 | None fails. The p50 is 2.2 to 6.2 s until 40 s. | 1.1 | |
+| All, with tails too large to be flushed | 35; 0 | Normal from 15 s | 1.1 | |
+
+- **Wrong guess:** that flushes were the only cause. Without their load the log's windows grew until slots passed their timeout of 10 s.
+- **Rejected by reasoning:** a rate for flushes that ignores the commits' own rate. Commits that saturate a fast link are slow too, and would have left flushes 5 MB/s.
+- **X6 is still missed.** Writers wait up to 10 s outside the log, and that backlog takes 15 s. Refusing them sooner would fail a few closed-loop writers on a slow link, and was not tried.
+  Then the flushes fill the link. A node with few commits has few samples, and yields too little. At over 80% no schedule ends that soon.
+- With PUTs of 3 s (`record-602`) no commit fails, and the p50 is still 11 s. If only the log's PUTs are slow and a node has no small commits, its heartbeats now bound the round trip, so its bulk window stays small. That case was not measured.
+
 ## Leases beside stalled slots
 
 Heartbeats, lease probes and slots had one priority and one connection pool. By the code, permits are no limit: that priority has 2,048 per direction, and the probe slot keeps F1 possible. The pool was one.

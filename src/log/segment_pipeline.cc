@@ -73,7 +73,7 @@ bool SegmentPipeline::IsBulkRecord(const AppenderState* appender, size_t size_by
 
 bool SegmentPipeline::IsBulkQueueFull(const AppenderState* appender, size_t payload_bytes) const {
   return IsBulkRecord(appender, sizeof(LogRecord) + payload_bytes) &&
-         queued_bulk_bytes_ >=
+         queued_bulk_bytes_ * link_slowdown_ >=
              kMaxQueuedWindowCount * std::max(kMinCongestedBulkWindowBytes, confirmed_bulk_bytes_);
 }
 
@@ -191,13 +191,16 @@ void SegmentPipeline::DropOldestRepeatableSlot() {
   repeatable_records_.pop_front();
 }
 
-std::vector<Confirmation> SegmentPipeline::ConfirmSlot(SlotNumber slot, TimePoint now) {
+std::vector<Confirmation> SegmentPipeline::ConfirmSlot(
+    SlotNumber slot, TimePoint now, std::optional<Duration> small_write_latency) {
   GetSlot(slot).is_confirmed = true;
   const Duration latency = now - GetSlot(slot).start_time;
   const bool is_steady = std::chrono::abs(latency - std::exchange(last_slot_latency_, latency)) <
                          latency / kSteadyLatencyDivisor;
   if ((GetSlot(slot).is_round_trip_sample && is_steady) || latency < round_trip_time_)
     round_trip_time_ = latency;
+  // Slots that share a saturated link are steady too, but it hardly delays a small PUT.
+  if (small_write_latency) round_trip_time_ = std::min(round_trip_time_, *small_write_latency);
   // While the bulk window is full, no slot starts that could notice the congestion.
   if (slot >= first_unanswered_slot_ && GetSlot(slot).bulk_byte_count > 0 &&
       latency > GetBulkRateInterval()) {
@@ -208,6 +211,8 @@ std::vector<Confirmation> SegmentPipeline::ConfirmSlot(SlotNumber slot, TimePoin
   if (const size_t bulk_byte_count = GetSlot(slot).bulk_byte_count; bulk_byte_count > 0) {
     attempted_bulk_bytes_ -= bulk_byte_count;
     bulk_confirmations_.push_back({now, latency, bulk_byte_count});
+    link_slowdown_ = std::max(1.0, ToSeconds(latency - small_write_latency.value_or(latency)) /
+                                       ToSeconds(GetBulkRateInterval()));
   }
   UpdateBulkWindow(now);
   unconfirmed_bytes_ -= GetSlot(slot).byte_count;

@@ -72,8 +72,10 @@ class SegmentPipeline {
   Status QueueRecord(const std::shared_ptr<AppenderState>& appender, RecordRef record);
   // Assigns queued records to the next slot. Requires CanStartSlot() or CanRepeatSlot().
   SegmentBatch StartSlot(TimePoint now);
-  // Returns the appenders whose confirmed LSN rose.
-  std::vector<Confirmation> ConfirmSlot(SlotNumber slot, TimePoint now);
+  // Returns the appenders whose confirmed LSN rose. `small_write_latency` is that of other PUTs, if
+  // it is known.
+  std::vector<Confirmation> ConfirmSlot(SlotNumber slot, TimePoint now,
+                                        std::optional<Duration> small_write_latency = {});
   // A probe shows a slower store sooner than a slot does.
   void SetProbeLatency(Duration latency, TimePoint now);
   void ReleaseRecords(AppenderState& appender, Lsn lsn);
@@ -170,6 +172,8 @@ class SegmentPipeline {
   Duration round_trip_time_{};
   Duration last_slot_latency_{};
   Duration probe_latency_{};
+  // How many windows' intervals the last bulk slot took because of its size, and at least 1.
+  double link_slowdown_ = 1;
   // Queued or in an unconfirmed slot.
   size_t unconfirmed_bytes_ = 0;
   // The attempted slots from `first_slot_` on.

@@ -8,6 +8,7 @@
 #include "runtime/backoff.h"
 #include "runtime/sync.h"
 #include "store/partitioned_keys.h"
+#include "store/store_monitor.h"
 
 namespace wakedb {
 namespace {
@@ -230,6 +231,11 @@ Status StreamObjects::RaiseTrimMark(SlotNumber slot, const StoreContext& context
     if (!new_etag) return std::unexpected(new_etag.error());
     return {};
   });
+}
+
+std::optional<Duration> StreamObjects::GetSmallWriteLatency() const {
+  const StoreMonitor* const monitor = store_.GetMonitor();
+  return monitor != nullptr ? monitor->GetSmallWriteLatency() : std::nullopt;
 }
 
 }  // namespace wakedb

@@ -69,6 +69,9 @@ class StreamObjects {
   // Succeeds once the stored mark is at least `slot`.
   Status RaiseTrimMark(SlotNumber slot, const StoreContext& context) const;
 
+  // Nullopt if the store has no recent measurement.
+  std::optional<Duration> GetSmallWriteLatency() const;
+
  private:
   // Returns nothing for a missing key.
   Result<std::optional<StoredObject>> ReadObject(const std::string& key,

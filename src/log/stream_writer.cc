@@ -342,7 +342,8 @@ class PipelinedWriter final : public StreamWriter,
       last_confirmation_time_ = GetTime();
       last_slot_latency_ = latency;
       upload_budget_.RecordConfirmation(size_bytes, latency, last_confirmation_time_);
-      confirmations = pipeline_.ConfirmSlot(slot, last_confirmation_time_);
+      confirmations =
+          pipeline_.ConfirmSlot(slot, last_confirmation_time_, objects_.GetSmallWriteLatency());
       if (pipeline_.CanStartSlot()) batch_ready_.NotifyAll();
       ExtendLeaseLocked(first_attempt_time, wall_time);
     }
@@ -375,7 +376,9 @@ class PipelinedWriter final : public StreamWriter,
         SpawnFiber([self = shared_from_this(), slot = pipeline_.GetNextSlot(), now,
                     wall_time = GetWallTime()] { self->ProbeSlot(slot, now, wall_time); });
       }
-    } while (!WaitForStop(GetTime() + interval));
+      // A probe that takes longer than the lease renews none, so more would only lengthen a queue.
+    } while (
+        !WaitForStop(GetTime() + std::max(interval, last_probe_latency_.load() / kProbesPerLease)));
   }
 
   // At most one such probe is in flight, and the requests that arrive meanwhile share the next.
@@ -400,9 +403,14 @@ class PipelinedWriter final : public StreamWriter,
   void ProbeSlot(SlotNumber slot, TimePoint start_time, WallTime wall_time) {
     const TimePoint deadline = start_time + std::max(options_.lease_duration, kMinProbeTimeout);
     const auto listing_check = StartListingCheck(start_time);
-    const Result<SlotContent> content = objects_.ReadSlot(
-        slot, {.deadline = deadline, .priority = StorePriority::kCommit, .proves_liveness = true});
+    StoreContext context{
+        .deadline = deadline, .priority = StorePriority::kCommit, .proves_liveness = true};
+    // Slow probes overlap, so each is a hedge of the previous one.
+    if (last_probe_latency_.load() > options_.lease_duration / kProbesPerLease)
+      context.min_hedge_interval = deadline - start_time;
+    const Result<SlotContent> content = objects_.ReadSlot(slot, context);
     if (!content) return;
+    last_probe_latency_ = GetTime() - start_time;
     if (content->kind == SlotKind::kEmpty) {
       if (listing_check && !*listing_check->WaitForValue()) return;
       const std::lock_guard lock(mutex_);
@@ -438,7 +446,9 @@ class PipelinedWriter final : public StreamWriter,
 
   bool CheckStreamIsListed() {
     const TimePoint start_time = GetTime();
-    const auto is_listed = objects_.IsListed({start_time + kStoreTimeout, StorePriority::kCommit});
+    const auto is_listed = objects_.IsListed({.deadline = start_time + kStoreTimeout,
+                                              .priority = StorePriority::kCommit,
+                                              .is_steady_state = true});
     if (!is_listed) return false;
     if (*is_listed) {
       listed_time_ = std::max(listed_time_.load(), start_time);
@@ -525,6 +535,7 @@ class PipelinedWriter final : public StreamWriter,
   SlotNumber first_undeleted_slot_ = 0;
   std::atomic<SlotNumber> stored_mark_ = SlotNumber();
   std::atomic<Duration> last_slot_latency_ = Duration();
+  std::atomic<Duration> last_probe_latency_ = Duration();
   std::atomic<bool> stopped_ = false;
   std::atomic<TimePoint> proof_time_ = TimePoint::min();
   // The start of the last request that found the trim mark or the marker. Only the system worker

@@ -2,6 +2,7 @@
 
 #include "store/byte_rate_meter.h"
 #include "store/scheduled_request.h"
+#include "store/upload_pacer.h"
 
 namespace wakedb {
 namespace {
@@ -12,6 +13,7 @@ constexpr uint64_t kMaxHedgedPutBytes = 2 * kMiB;
 // Receiving this many bytes takes as much CPU time as the rest of an attempt.
 constexpr uint64_t kMaxRepeatedGetBytes = 64 * kKiB;
 constexpr uint64_t kMinLargeGetBytes = 256 * kKiB;
+constexpr uint64_t kMinLargePutBytes = 32 * kKiB;
 // With their duplicates, large GETs at this rate fill the 1.6 Gbit/s that a cloud VM has per core,
 // and take a seventh of its time. Above it, their hedges are deferred (journal/wake-cost.md).
 constexpr double kMaxEarlyHedgedBytesPerWorkerSecond = 100 * kMiB;
@@ -111,7 +113,16 @@ class ScheduledStore final : public ObjectStore,
           context.round_request_count > 0 ? &awaited_put_hedge_policy_ : &put_hedge_policy_;
       plan.read_back = std::bind_front(&ScheduledStore::ReadBackEtag, shared_from_this(), bytes);
     }
-    return ExecutePlan(std::move(plan));
+    if (context.upload_deadline != TimePoint::min()) {
+      if (context.priority >= StorePriority::kFlush)
+        upload_pacer_.WaitToStartUpload(bytes->size(), GetTime() + GetMaxQueueingTime(context));
+      plan.context.min_attempt_timeout =
+          std::max(context.min_attempt_timeout, upload_pacer_.GetMinAttemptTimeout(bytes->size()));
+    }
+    const TimePoint start_time = GetTime();
+    Result<std::string> etag = ExecutePlan(std::move(plan));
+    if (etag) RecordUpload(bytes->size(), GetTime() - start_time, context.priority);
+    return etag;
   }
 
   Status CopyObject(const std::string& source_key, const std::string& destination_key,
@@ -139,6 +150,16 @@ class ScheduledStore final : public ObjectStore,
   StoreMonitor* GetMonitor() override { return &monitor_; }
 
  private:
+  void RecordUpload(uint64_t size_bytes, Duration latency, StorePriority priority) {
+    const bool is_commit = priority == StorePriority::kCommit;
+    if (size_bytes >= kMinLargePutBytes) {
+      upload_pacer_.RecordUpload(
+          size_bytes, latency - monitor_.GetSmallWriteLatency().value_or(Duration()), is_commit);
+    } else if (is_commit) {
+      monitor_.RecordSmallWrite(latency);
+    }
+  }
+
   HedgeSchedule SelectHedgeSchedule(std::optional<ByteRange> range,
                                     const StoreContext& context) const {
     if (context.is_steady_state || context.is_bulk) return HedgeSchedule::kLate;
@@ -261,6 +282,7 @@ class ScheduledStore final : public ObjectStore,
   HedgePolicy awaited_put_hedge_policy_;
   ByteRateMeter large_get_meter_;
   StoreMonitor monitor_;
+  UploadPacer upload_pacer_;
   std::atomic<bool> is_checking_reachability_ = false;
   std::atomic<TimePoint> next_probe_time_ = TimePoint::min();
 };

@@ -12,6 +12,7 @@ constexpr int kTimeoutLatencyRatio = 3;
 constexpr int kLatencySmoothing = 8;
 // The latency of larger requests depends on the bandwidth.
 constexpr uint64_t kMaxSampledBytes = 256 * kKiB;
+constexpr Duration kSmallWriteRetention = 3s;
 
 constexpr Duration kSlowRequestAge = 500ms;
 constexpr int kMinImpairedScore = 2;
@@ -52,6 +53,18 @@ void StoreMonitor::RecordLatency(Duration latency) {
   const Duration mean = mean_latency_;
   if (kTimeoutLatencyRatio * std::max(latency, mean) > kMinBaseTimeout)
     mean_latency_ = mean + (latency - mean) / kLatencySmoothing;
+}
+
+// It rises at once, so that a slower store is not taken for a congested link.
+void StoreMonitor::RecordSmallWrite(Duration latency) {
+  const Duration previous = small_write_latency_;
+  small_write_latency_ = std::max(latency, (previous + latency) / 2);
+  small_write_time_ = GetTime();
+}
+
+std::optional<Duration> StoreMonitor::GetSmallWriteLatency() const {
+  if (small_write_time_.load() < GetTime() - kSmallWriteRetention) return std::nullopt;
+  return small_write_latency_.load();
 }
 
 void StoreMonitor::AddToScores(const MonitoredAttempt& attempt, int amount) {
@@ -95,6 +108,12 @@ std::vector<std::string> StoreMonitor::ListImpairedKinds() {
       kinds.push_back(name.first);
   }
   return kinds;
+}
+
+void StoreMonitor::ClearImpairments() {
+  const std::lock_guard lock(mutex_);
+  impairments_.clear();
+  has_impairments_ = false;
 }
 
 Result<Duration> ProbeStorePath(ObjectStore& store, std::string_view kind, std::string_view region,

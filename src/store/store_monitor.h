@@ -3,6 +3,7 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <optional>
 
 #include "store/object_store.h"
 
@@ -29,10 +30,17 @@ class StoreMonitor {
   // so that a uniformly slow store does not make every first attempt time out.
   Duration GetBaseTimeout() const;
 
+  // For each successful PUT of priority kCommit that is too small to depend on the bandwidth.
+  void RecordSmallWrite(Duration latency);
+  // The part of a PUT's latency that does not depend on its size. Heartbeats keep it current.
+  std::optional<Duration> GetSmallWriteLatency() const;
+
   // Returns the kinds of object, such as "log", for which most recent reads or most recent writes
   // were slow or failed, and also such prefixes of one partition, such as "7/log". The cause may be
   // the bucket, the path or this node's load.
   std::vector<std::string> ListImpairedKinds();
+  // Only later attempts count.
+  void ClearImpairments();
   uint64_t GetFailedProbeAttemptCount() const { return failed_probe_attempt_count_; }
 
   // Asks whether the bucket answers at all. Any answered attempt ends the doubt and the outage.
@@ -60,6 +68,8 @@ class StoreMonitor {
 
   // Of small requests. Concurrent updates may lose a sample.
   std::atomic<Duration> mean_latency_{};
+  std::atomic<Duration> small_write_latency_{};
+  std::atomic<TimePoint> small_write_time_ = TimePoint::min();
   std::atomic<uint64_t> failed_probe_attempt_count_ = 0;
   std::atomic<Reachability> reachability_ = Reachability::kReachable;
   std::atomic<bool> has_impairments_ = false;

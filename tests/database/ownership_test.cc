@@ -1,5 +1,7 @@
 // Directed tests of the protocol clauses whose removal breaks a promise in the model.
 
+#include <set>
+
 #include "log/stream_recovery.h"
 #include "storage/manifest.h"
 #include "tests/database/test_cluster.h"
@@ -135,14 +137,25 @@ TEST(Ownership, ClaimWithUnknownOutcomeIsNotConfirmedByItsEpoch) {
               request.bytes->contains("us-0"))
             behavior.fault = StoreFault::kInternalError;
         });
+    // Both requests wait for the relocation, so either can be first. Two owners would both
+    // return 1.
+    std::set<int64_t> rowids;
+    const auto insert_item = [&](const std::string& node_id) {
+      rowids.insert(
+          cluster.ExecuteSql(node_id, {"INSERT INTO items(value) VALUES (1) RETURNING rowid"})
+              .value()
+              .GetInteger());
+    };
     TaskGroup group;
-    group.SpawnTask([&] {
-      EXPECT_EQ(cluster.ExecuteSql("us-0", {kInsertItem, kCountItems}).value().GetInteger(), 2);
-    });
+    group.SpawnTask([&] { insert_item("us-0"); });
     SleepFor(500ms);
     EXPECT_OK(cluster.CallAdministration("eu-0", &Administration::UpdateDatabase, "db",
                                          DatabaseSettings{"eu"}));
-    EXPECT_EQ(cluster.ExecuteSql("eu-0", {kInsertItem, kCountItems}).value().GetInteger(), 1);
+    insert_item("eu-0");
+    group.JoinAll();
+    EXPECT_EQ(rowids, (std::set<int64_t>{1, 2}));
+    for (const char* const node_id : {"us-0", "eu-0"})
+      EXPECT_EQ(cluster.ExecuteSql(node_id, {kCountItems}).value().GetInteger(), 2);
   });
 }
 

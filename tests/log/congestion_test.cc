@@ -33,6 +33,23 @@ class Uplink {
     return *writers_.emplace_back(CreateStream(*stores_.back(), {}, MakeDeadline()).value());
   }
 
+  // For the last node that was added.
+  void StartHeartbeats() {
+    SpawnFiber([store = stores_.back()] {
+      for (;; SleepFor(500ms)) {
+        EXPECT_OK(store->PutObject("heartbeat", ShareBytes(std::string(100, 'h')), {},
+                                   {MakeDeadline(), StorePriority::kCommit}));
+      }
+    });
+  }
+
+  size_t CountUnconfirmedRecords() const {
+    size_t count = 0;
+    for (const Database& database : databases_)
+      count += database.appended_lsn - database.confirmed_lsn;
+    return count;
+  }
+
   // Appends to a new database with Poisson arrivals at `rate_per_second`, which may change.
   void StartLoad(StreamWriter& writer, const double& rate_per_second, size_t record_bytes) {
     SpawnFiber([this, &writer, &rate_per_second, record_bytes] {
@@ -323,6 +340,44 @@ TEST(LogCongestionTest, SlowLargeUploadsAreNotRepeated) {
     for (const Lsn* lsn : lsns) confirmed_bytes += lsn->GetValue() * kLargeRecordBytes;
     fmt::print("{:.2f} of the link\n", confirmed_bytes / 40 / kBytesPerSecond);
     EXPECT_GE(confirmed_bytes, 0.65 * 40 * kBytesPerSecond);
+  });
+}
+
+// The uploads of all nodes take equally long, like the round trips of a slow store.
+TEST(LogCongestionTest, SaturatedUplinkIsNotTakenForASlowStore) {
+  constexpr size_t kNodeCount = 8;
+  constexpr size_t kLargeRecordBytes = 1'000'000;
+  std::optional<Uplink> uplink;
+  RunSimulation(1, [&](Simulation&) {
+    uplink.emplace(5e6, true);
+    for (size_t node = 0; node < kNodeCount; ++node) {
+      StreamWriter& writer = uplink->AddWriter();
+      uplink->StartHeartbeats();
+      uplink->StartBulkLoad(writer, 100, kLargeRecordBytes);
+    }
+    SleepFor(30s);
+    size_t max_backlog_count = 0;
+    for (const TimePoint end_time = GetTime() + 30s; GetTime() < end_time; SleepFor(1s))
+      max_backlog_count = std::max(max_backlog_count, uplink->CountUnconfirmedRecords());
+    // The link carries them in 7 s.
+    EXPECT_LE(max_backlog_count, 35);
+  });
+}
+
+TEST(LogCongestionTest, ProbesDoNotMultiplyOnASlowStore) {
+  std::optional<Uplink> uplink;
+  RunSimulation(1, [&](Simulation&) {
+    uplink.emplace(1e12, false).AddWriter();
+    SleepFor(10s);
+    const auto count = std::make_shared<size_t>();
+    uplink->GetBackend().SetInterceptor([count](const auto&, auto& behavior) {
+      ++*count;
+      behavior.first_byte_delay += 700ms;
+    });
+    SleepFor(2s);
+    *count = 0;
+    SleepFor(10s);
+    EXPECT_LE(*count, 55);
   });
 }
 

@@ -1,6 +1,6 @@
 // Eight nodes share an uplink to the store, and commits of 1 MB use about a third of it. The load is five times as high for 3 s.
 // The bug is present if commits still fail or take seconds 30 to 45 s later. CONTROL=1 omits the burst.
-// TRIGGER=stall replaces it with 5 s without uplink. Flushes are postponed beyond the run, unless FLUSHES=1.
+// TRIGGER=stall replaces it with 5 s without uplink. Flushes wait for a full tail, unless FLUSHES=1.
 // Bug id: core-621.
 import { IS_CONTROL, reportVerdict, sendAdmin, sendRequest, sleep } from "../support/harness.js";
 import { startLink } from "../support/limits_link.js";
