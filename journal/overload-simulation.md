@@ -30,22 +30,42 @@ They were restored temporarily: repetition of all unconfirmed records without pa
 
 ## Results
 
-Seeds 1 to 5, on 4b10123f. A seed passes without a failure or a takeover, and with at most twice the normal p99. No run had a takeover. The seven scenarios of CI take 14 s together.
+Seeds 1 to 5. A seed passes without a failure or a takeover, and with at most twice the normal p99. **All 20 scenarios now pass for every seed.** CI runs 15 that take under 4 s, with seed 1.
+It omits `Commits1MBPause10s`, and four with twelve regions of two nodes, which take 10 to 13 s each. `Commits100kBBurst40s` and `Commits1MBBurst40s` are measured from 30 s after the burst, so they do not show X6.
 
-| Scenario | Passes | Worst commit p99, normal and afterwards, ms | Passes without probes of store paths |
+| Scenario | Passes on 4b10123f | Worst commit p99 there, normal and afterwards, ms | Passes now | Worst p99 afterwards now, ms |
+|---|---|---|---|---|
+| Twelve others | 5 each | | 5 each | |
+| `UplinkPause10s` | 1 | 101; 705 | 5 | 114 |
+| `UplinkBurstSixNodes` | 2 | 101; 367 | 5 | 106 |
+| `Commits1MBPause10s` | 3 | 687; 5,176 | 5 | 449 |
+| `CpuPause3s` | 2 | 97; 375 | 5 | 106 |
+| `TwelveRegionsCpuPause3s` | 1 | 144; 718 | 5 | 146 |
+| `TwelveRegionsOnePause5s` | 3 | 144; 796 | 5 | 130 |
+| `CpuTwelveNodesPause5s` | 0 | 114; 5,835 | 5 | 136 |
+| `Commits1MBBurst40s` | 3 | 473; no commit | 5 | 397 |
+
+Any change of the code changes what a seed does. With seeds 6 to 10, the six rows with one region passed 29 of 30 runs. `Commits1MBPause10s` missed with seed 8: the slowest of 24 commits but one took 1,067 ms, against 523.
+
+## Twelve nodes on a small store
+
+`CpuTwelveNodesPause5s` was a lasting collapse, which two seeds reached without the trigger. Its store serves about 550 requests a second, and normally gets 250. Once it was slow, the nodes' own requests doubled that.
+
+| Requests a second | Normal | Collapsed | Change |
 |---|---|---|---|
-| The seven of CI, and five others | 5 each | | |
-| `UplinkPause10s` | 1 | 101; 705 | 5 |
-| `UplinkBurstSixNodes` | 2 | 101; 367 | 5 |
-| `Commits1MBPause10s` | 3 | 687; 5,176 | 5 |
-| `CpuPause3s` | 2 | 97; 375 | 5 |
-| `TwelveRegionsCpuPause3s` | 1 | 144; 718 | 3 |
-| `TwelveRegionsOnePause5s` | 3 | 144; 796 | 2. Seed 1 had a takeover. |
-| `CpuTwelveNodesPause5s` | 0 | 114; 5,835. Seeds 1 and 2 are slow before the trigger. | 0 |
-| `Commits1MBBurst40s`, from 30 s after it | 3 | 473; no commit | |
+| Lease probes | 60 | 170 | After a probe of over 200 ms, none is hedged, because they overlap. Above the lease's duration, they are a fifth of their latency apart. |
+| Heartbeat reads | 0 | 100 to 150 | A node whose own heartbeat is overdue does not read those of peers that answer. Such reads never counted towards a stop. |
+| Checks of the stream's listing | 0 | 30 | They are hedged late. |
+| Probes of store paths, from 6 s after the pause | 0 | 350 | A comparison without a reference shows a shared fault, and clears the node's impairments. |
 
-**So the target is missed in these eight,** although only the last has failed requests. CI runs only scenarios that passed for every seed tried, because any change of the code changes what a seed does.
-In `CpuTwelveNodesPause5s`, seed 3, 787 handshakes of 4 ms arrived in one second, 5 s after the pause, and stalled the store again. Heartbeat reads and lease probes were then most of the requests.
+| Rules, each added to the row above | Passes of 5 |
+|---|---|
+| Shared probes of store paths | 0 |
+| The [new limits on connects and retries](store-overload.md), and the first three changes, which were not measured apart here | 2 |
+| The last change | 5 |
+
+Alone, the first change reduces the probes of a store that takes 700 ms more from 141 in 10 s to at most 55. The second reduces the reads of twelve nodes in a stall of writes from 1,344 in 5 s to at most 60.
+The last can delay a resignation by the second or two that new evidence takes, if the peers gave no reference. The tests of resignation keep their limits.
 
 ## The probes of store paths
 

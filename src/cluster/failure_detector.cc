@@ -207,8 +207,11 @@ std::vector<NodeRef> FailureDetector::TakeDueReads() {
     // Its answers show its next heartbeat, and no further read would decide anything.
     if (member.has_stopped && member.node->region != local_node_->region && !IsSilent(member))
       continue;
-    const bool is_suspect = IsSilent(member) || member.refusal_sequence || !member.is_verified ||
-                            now - member.advance_time > GetWriteTimeout();
+    // Reads decide nothing while the local write is as late, and each node would read every peer.
+    const bool is_late =
+        now - member.advance_time > GetWriteTimeout() && GetLocalWriteAge() <= GetWriteTimeout();
+    const bool is_suspect =
+        IsSilent(member) || member.refusal_sequence || !member.is_verified || is_late;
     const bool is_decisive = member.first_read_time && now >= GetStopTime(member) &&
                              member.last_read_time < GetStopTime(member) + GetTickInterval();
     if (!is_suspect || (now < member.next_read_time && !is_decisive)) continue;

@@ -462,6 +462,22 @@ TEST(Membership, RequestRateIsLinearAndEveryNodeLearnsOfFailure) {
   RunSeeds(regions, std::bind_front(test, 1.1, 2.5), 1);
 }
 
+// If every node read every peer's heartbeat, they would be 264 GETs a second.
+TEST(Membership, SharedWriteStallCausesFewHeartbeatReads) {
+  const auto test = [](TestCluster& cluster) {
+    const TimePoint end_time = GetTime() + 10s;
+    cluster.store->SetInterceptor([end_time](const InterceptedRequest& request, auto&) {
+      if (request.bytes) SleepUntil(end_time);
+    });
+    SleepFor(4s);
+    cluster.requested_get_count = 0;
+    SleepFor(5s);
+    EXPECT_LE(cluster.requested_get_count, 5 * cluster.nodes.size());
+    cluster.ExpectNoTakeover(10s);
+  };
+  RunSeeds("aaaaaaaaaaaa", test, 1);
+}
+
 // With every read at the rate of probes and hedged at once, they were 418 GETs a second.
 TEST(Membership, SilentNodeCausesFewHeartbeatReads) {
   std::string regions;

@@ -85,16 +85,6 @@ const OverloadScenario kQuickScenarios[] = {
      .trigger = kLogStall,
      .trigger_duration = 6s,
      .handshake_delay = 1500ms},
-    {.name = "TwelveRegionsPause3s",
-     .region_count = 12,
-     .nodes_per_region = 1,
-     .commits_per_second = 20,
-     .remote_reads_per_second = 3,
-     .bottleneck = kCpu},
-};
-
-// Each takes longer, or misses the limit of the p99 for some seeds.
-const OverloadScenario kFurtherScenarios[] = {
     {.name = "UplinkPause10s", .trigger_duration = 10s},
     {.name = "UplinkBurstSixNodes", .trigger = kBurst},
     {.name = "Commits50kBBurst",
@@ -110,13 +100,6 @@ const OverloadScenario kFurtherScenarios[] = {
      .utilization = 0.4,
      .trigger_duration = 5s,
      .period = 8s},
-    {.name = "Commits1MBPause10s",
-     .nodes_per_region = 8,
-     .commits_per_second = 1.5,
-     .commit_bytes = 1'000'000,
-     .utilization = 0.4,
-     .trigger_duration = 10s,
-     .period = 15s},
     {.name = "Commits1MBBurst40s",
      .nodes_per_region = 4,
      .commits_per_second = 1.5,
@@ -135,6 +118,23 @@ const OverloadScenario kFurtherScenarios[] = {
      .bottleneck = kCpu,
      .handshake_cpu_time = 4ms,
      .trigger_duration = 5s},
+    {.name = "TwelveRegionsPause3s",
+     .region_count = 12,
+     .nodes_per_region = 1,
+     .commits_per_second = 20,
+     .remote_reads_per_second = 3,
+     .bottleneck = kCpu},
+};
+
+// The first misses the limit of the p99 for some seeds, and the others take over 10 s.
+const OverloadScenario kFurtherScenarios[] = {
+    {.name = "Commits1MBPause10s",
+     .nodes_per_region = 8,
+     .commits_per_second = 1.5,
+     .commit_bytes = 1'000'000,
+     .utilization = 0.4,
+     .trigger_duration = 10s,
+     .period = 15s},
     {.name = "TwelveRegionsUplinkPause3s",
      .region_count = 12,
      .nodes_per_region = 2,

@@ -9,6 +9,7 @@
 #include "base/metrics.h"
 #include "database/failover/path_prober.h"
 #include "database/failover/resignation_policy.h"
+#include "store/store_monitor.h"
 
 namespace wakedb {
 namespace {
@@ -131,6 +132,9 @@ class ResignationMonitor {
     const std::optional<Duration> reference = MeasureReferenceLatency(peers, kNoDeadline);
     if (!reference) {
       suspected_target_.clear();
+      // The fault is shared. Its failed attempts would start probes on all nodes after its end.
+      if (StoreMonitor* const monitor = node_.GetLocalStore().GetMonitor())
+        monitor->ClearImpairments();
       return {};
     }
     timeout_ = std::max(kMinProbeTimeout, kMaxLatencyRatio * *reference);
