@@ -44,7 +44,7 @@ typescript:
 # exceed their statement timeouts. database.WriteQueueTest has several threads.
 CLUSTER_SIMULATIONS = cluster\.Membership|database\.[^W]
 PART_SIMULATIONS = log\.TakeoverRaceTest|log\.StreamRecoveryTest|storage\.ModelTest|log\..*(LogRecovery|BulkCommit|LogCongestion)Test
-FLEET_SIMULATIONS = store\.FleetTest|store\..*ToleratesTransientFaults|store\..*SaturatedLinkTest
+FLEET_SIMULATIONS = store\.FleetTest|store\..*ToleratesTransientFaults|store\..*(SaturatedLink|SharedLink|TlsPause|TlsOverload)Test
 SQL_SUITES = Runahead|Differential|OutlineAccuracy|ScratchFile|SqlitePageCache|Transaction|SandboxFuzz
 SQL_WORKLOADS = sql\.([A-Za-z]*/)?($(SQL_SUITES))|sql\.SandboxTest\..*Slow|bench\.Schemas/
 CTEST_FLAGS_tsan = -E '^($(CLUSTER_SIMULATIONS)|$(PART_SIMULATIONS)|$(FLEET_SIMULATIONS)|$(SQL_WORKLOADS))'
