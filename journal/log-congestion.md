@@ -103,7 +103,7 @@ From 30 s on, that run's flushes took another 37 MB, and raised the p99 to 1,342
 
 On a healthy store, at 10 commits/s, the p99 of 40 kB stays 131 to 140 ms (122 to 142 without the budget). That of 300 kB was 147 to 168 instead of 130 to 149, because some hedges came later.
 These figures precede the faster repayment. It was added when the debt of a burst delayed a hedge 10 s later, and failed `LogRecoveryTest` with a p99 of 772 ms.
-A lost PUT above 2 MiB, which is never hedged, is repeated after 10 s instead of 1.5 to 5 s. When all PUTs suddenly take 3 s (`record-602`), no commit fails, but the p50 of the first 25 s is 11 s instead of 8.2 to 8.5, for a reason that was not found.
+A lost PUT above 2 MiB, which is never hedged, was repeated after 10 s instead of 1.5 to 5 s, until [`check-711`](bugs/check-711-lost-large-slot-stalls-commits.md). When all PUTs suddenly take 3 s (`record-602`), no commit fails, but the p50 of the first 25 s is 11 s instead of 8.2 to 8.5, for a reason that was not found.
 
 ### A long overload
 

@@ -32,6 +32,12 @@ auto RetryTransientErrors(TimePoint deadline, const Function& function) {
   }
 }
 
+// The error is not retryable: a later PUT could recreate a slot that has been trimmed.
+Status CheckUploadNotStopped(const std::string& key, const StoreContext& context) {
+  if (!context.stop_token.stop_requested()) return {};
+  return MakeError(ErrorCode::kPreconditionFailed, "another upload has decided object {}", key);
+}
+
 }  // namespace
 
 constexpr std::string_view kTrimMarkPrefix = "streams/";
@@ -69,8 +75,10 @@ Result<std::optional<std::string>> StreamObjects::CreateObject(const std::string
                                                                const SharedBytes& bytes,
                                                                const StoreContext& context) const {
   return RetryTransientErrors(context.deadline, [&]() -> Result<std::optional<std::string>> {
+    RETURN_IF_ERROR(CheckUploadNotStopped(key, context));
     const auto etag = store_.PutObject(key, bytes, PutCondition::RequireAbsent(), context);
     if (etag) return std::nullopt;
+    RETURN_IF_ERROR(CheckUploadNotStopped(key, context));
     if (!etag.HasError(ErrorCode::kPreconditionFailed) &&
         !etag.HasError(ErrorCode::kOutcomeUnknown)) {
       return std::unexpected(etag.error());

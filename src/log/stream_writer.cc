@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <bit>
+#include <map>
 #include <numeric>
 
 #include "base/metrics.h"
@@ -13,6 +15,7 @@
 #include "log/upload_budget.h"
 #include "runtime/refusal.h"
 #include "runtime/sync.h"
+#include "store/scale_duration.h"
 
 namespace wakedb {
 namespace {
@@ -41,6 +44,12 @@ constexpr uint64_t kDeleteBatchSize = 1024;
 constexpr size_t kMaxDeleteRoundCount = 48;
 constexpr size_t kMinDeleteConcurrency = 4;
 
+// A smaller slot times out sooner, and fills little of the bulk window.
+constexpr size_t kMinResentBytes = 256 * kKiB;
+constexpr Duration kMinResendDelay = 1s;
+// A resend that the first upload outruns shows a queue, which further resends would lengthen.
+constexpr Duration kSpuriousResendBackoff = 30s;
+
 struct WriterMetrics {
   prometheus::Counter& records =
       RegisterCounter("wakedb_log_records_total", "Records appended to the log.");
@@ -60,6 +69,52 @@ WriterMetrics& GetMetrics() {
   static WriterMetrics metrics;
   return metrics;
 }
+
+// The latency of the last confirmed slot in each size class, which spans a factor of two.
+class UploadLatencies {
+ public:
+  void RecordLatency(size_t size_bytes, Duration latency) {
+    // A stale sample of a similar size would hide a new queue.
+    samples_.erase(samples_.begin(), samples_.upper_bound(std::bit_width(4 * size_bytes)));
+    samples_[std::bit_width(size_bytes)] = {size_bytes, latency};
+  }
+
+  // The least latency that a sample predicts. A smaller slot's latency is scaled by the size.
+  std::optional<Duration> EstimateLatency(size_t size_bytes) const {
+    std::optional<Duration> estimate;
+    for (const auto& [size_class, sample] : samples_) {
+      const double size_ratio = static_cast<double>(size_bytes) / sample.size_bytes;
+      const Duration latency = ScaleDuration(sample.latency, std::max(1.0, size_ratio));
+      estimate = std::min(estimate.value_or(latency), latency);
+    }
+    return estimate;
+  }
+
+ private:
+  struct Sample {
+    size_t size_bytes = 0;
+    Duration latency{};
+  };
+
+  std::map<int, Sample> samples_;
+};
+
+struct SlotUpload {
+  SlotNumber slot;
+  SharedBytes bytes;
+  TimePoint first_attempt_time;
+  WallTime wall_time;
+  std::shared_ptr<Future<bool>> listing_check;
+  // Shared by the copies. The first upload that decides the slot stops the other one.
+  std::stop_source stop_source;
+};
+
+struct ResendCandidate {
+  SlotUpload upload;
+  TimePoint wait_start_time;
+  // The peak of the stream's bytes in flight during this upload.
+  size_t max_uploading_bytes = 0;
+};
 
 // All its fibers run on the system worker and confirmation handlers do not suspend, so handler
 // calls are serial and ordered without a lock.
@@ -297,35 +352,83 @@ class PipelinedWriter final : public StreamWriter,
     });
   }
 
-  // A2: sends identical bytes until the slot is decided or the stream stops.
   void WriteSlot(SlotNumber slot, const SharedBytes& bytes, StoreContext context) {
     const TimePoint first_attempt_time = GetTime();
-    const WallTime wall_time = GetWallTime();
-    auto listing_check = StartListingCheck(first_attempt_time);
+    SlotUpload upload{slot, bytes, first_attempt_time, GetWallTime(),
+                      StartListingCheck(first_attempt_time)};
     if (const size_t size_bytes = bytes->size(); size_bytes >= kMinBulkRecordBytes) {
       context.min_attempt_timeout = GetUploadTimeout(size_bytes, last_slot_latency_);
-      context.admit_hedge = [self = shared_from_this(), size_bytes, first_attempt_time] {
+      context.stop_token = upload.stop_source.get_token();
+      context.admit_hedge = [self = shared_from_this(), size_bytes, first_attempt_time,
+                             stop_token = context.stop_token] {
+        if (stop_token.stop_requested()) return false;
         const std::lock_guard lock(self->mutex_);
         return self->upload_budget_.TryChargeHedge(size_bytes, first_attempt_time, GetTime());
       };
     }
+    if (bytes->size() >= kMinResentBytes)
+      resend_candidates_.emplace(slot, ResendCandidate{upload, first_attempt_time});
+    uploading_bytes_ += bytes->size();
+    UploadSlot(upload, context);
+  }
+
+  // Starts a second upload of a slot that takes much longer than recent slots predict for all bytes
+  // in flight, while later requests renew the lease.
+  void ResendLostSlot() {
+    const TimePoint now = GetTime();
+    for (auto& [slot, candidate] : resend_candidates_) {
+      candidate.max_uploading_bytes = std::max(candidate.max_uploading_bytes, uploading_bytes_);
+      // A pause of the store does not count, because a backlog follows it.
+      if (!HasLease({})) candidate.wait_start_time = now;
+      // In a queue, other uploads wait too.
+      if (now < min_resend_time_ || uploading_bytes_ > candidate.upload.bytes->size() * 3 / 2)
+        continue;
+      const auto latency = upload_latencies_.EstimateLatency(candidate.max_uploading_bytes);
+      if (!latency || now < candidate.wait_start_time + kMinResendDelay + 2 * *latency) continue;
+      min_resend_time_ = now + kSpuriousResendBackoff;
+      SpawnFiber([self = shared_from_this(), upload = candidate.upload] {
+        const StoreContext context{
+            .priority = StorePriority::kCommit,
+            .min_attempt_timeout = GetUploadTimeout(upload.bytes->size(), {}),
+            .stop_token = upload.stop_source.get_token(),
+            .admit_hedge = [] { return false; }};
+        if (self->UploadSlot(upload, context)) self->min_resend_time_ = GetTime();
+      });
+    }
+  }
+
+  // A2: sends identical bytes until the slot is decided or the stream stops. Returns whether this
+  // call confirmed the slot.
+  bool UploadSlot(SlotUpload upload, StoreContext context) {
+    auto& [slot, bytes, first_attempt_time, wall_time, listing_check, stop_source] = upload;
+    const TimePoint start_time = GetTime();
     while (!stopped_) {
       context.deadline = GetTime() + kStoreTimeout;
       const auto other_content = objects_.CreateSlot(slot, bytes, context);
+      if (stop_source.stop_requested()) return false;
       if (other_content) {
+        stop_source.request_stop();
+        uploading_bytes_ -= bytes->size();
+        resend_candidates_.erase(slot);
         // Damaged bytes may be a seal's, and this slot can never be confirmed in either case.
-        if (other_content->has_value()) return HandleSeal(slot);
+        if (other_content->has_value()) {
+          HandleSeal(slot);
+          return false;
+        }
         while (listing_check && !*listing_check->WaitForValue()) {
-          if (WaitForStop(GetTime() + AddJitter(kFailedSlotRetryDelay))) return;
+          if (WaitForStop(GetTime() + AddJitter(kFailedSlotRetryDelay))) return false;
           listing_check = StartListingCheck(GetTime());
         }
         GetMetrics().segment_bytes.Increment(bytes->size());
-        return ConfirmSlot(slot, bytes->size(), first_attempt_time, wall_time);
+        upload_latencies_.RecordLatency(bytes->size(), GetTime() - start_time);
+        ConfirmSlot(slot, bytes->size(), first_attempt_time, wall_time);
+        return true;
       }
       spdlog::warn("log_slot_retry stream={} slot={} error={:?}", GetId().ToString(), slot,
                    other_content.error().message);
       WaitForStop(GetTime() + AddJitter(kFailedSlotRetryDelay));
     }
+    return false;
   }
 
   void ConfirmSlot(SlotNumber slot, size_t size_bytes, TimePoint first_attempt_time,
@@ -368,6 +471,7 @@ class PipelinedWriter final : public StreamWriter,
   void RunProbeLoop() {
     const Duration interval = options_.lease_duration / kProbesPerLease;
     do {
+      ResendLostSlot();
       const std::lock_guard lock(mutex_);
       // Read under the lock: the probed slot must be unattempted at this time.
       const TimePoint now = GetTime();
@@ -517,6 +621,11 @@ class PipelinedWriter final : public StreamWriter,
   const StreamObjects objects_;
   const StreamOptions options_;
   SegmentEncoder encoder_{options_.max_summarized_segment_bytes};
+  // Only the system worker uses these four.
+  std::map<SlotNumber, ResendCandidate> resend_candidates_;
+  size_t uploading_bytes_ = 0;
+  UploadLatencies upload_latencies_;
+  TimePoint min_resend_time_ = TimePoint::min();
 
   // Guards the members below. The atomics are written under it and may be read without it.
   std::mutex mutex_;

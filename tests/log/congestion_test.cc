@@ -396,6 +396,46 @@ TEST(LogCongestionTest, LostLargePutsAreHedged) {
   });
 }
 
+// Loses the PUT of a record of `record_bytes`, and all requests of the next `outage_duration`.
+void ExpectLostSlotIsResent(size_t record_bytes, Duration outage_duration) {
+  const double rate_per_second = 10;
+  std::optional<Uplink> uplink;
+  std::string lost_key;
+  TimePoint outage_end_time;
+  size_t put_count = 0;
+  RunSimulation(1, [&](Simulation&) {
+    StreamWriter& writer = uplink.emplace(1e12, false).AddWriter();
+    uplink->StartLoad(writer, rate_per_second, 40'000);
+    const Lsn& lsn = uplink->StartBulkLoad(writer, 1, record_bytes);
+    SleepFor(2s);
+    uplink->GetBackend().SetInterceptor([&](const auto& request, auto& behavior) {
+      if (lost_key.empty() && request.bytes && request.bytes->size() >= record_bytes) {
+        lost_key = request.key;
+        outage_end_time = GetTime() + outage_duration;
+      }
+      if (lost_key.empty()) return;
+      if (GetTime() <= outage_end_time) behavior.first_byte_delay = 1h;
+      if (request.bytes && request.key == lost_key) ++put_count;
+    });
+    while (lost_key.empty()) SleepFor(1ms);
+    const Lsn previous_lsn = lsn;
+    const TimePoint loss_time = GetTime();
+    while (lsn == previous_lsn) SleepFor(1ms);
+    fmt::print("{:.0f} ms\n", ToMilliseconds(GetTime() - loss_time));
+    EXPECT_LT(ToMilliseconds(GetTime() - loss_time), 3000);
+    // The lost PUT is not retried after its timeout.
+    const size_t confirmed_put_count = put_count;
+    EXPECT_LT(uplink->MeasureLatency(10s).p99_ms, 3000);
+    EXPECT_EQ(put_count, confirmed_put_count);
+  });
+}
+
+TEST(LogCongestionTest, LostSlotAboveHedgedSizeIsResent) { ExpectLostSlotIsResent(6'000'000, 0s); }
+
+TEST(LogCongestionTest, LostSlotIsResentAfterShortOutage) {
+  ExpectLostSlotIsResent(1'000'000, 700ms);
+}
+
 TEST(LogCongestionTest, BacklogOfLargeRecordsRefusesOnlyLargeOnes) {
   RunLogTest(
       [](LogHarness& log) {
