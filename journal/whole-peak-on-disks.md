@@ -12,6 +12,74 @@ One machine of 32 cores carries one region, and its one virtual disk makes about
 
 A VM's network carries about 30,000 requests/s, so 1.5 million reads/s need about 96 nodes and as many generators. The rig is first tried with two regions, the fewest that have remote reads.
 
+## The third run
+
+**No region collapsed and every write was read back, but the wake p99 of 579 ms misses both X3 and our minimum of 500.** It is one run of d5b1c91b with the binary of `make optimize`, on the second run's layout and other VMs.
+The forks start on disk and share one copy there. Of 138 VMs for nodes, the six that were slowest in a loop of 2 s were left out. The faults came 100, 250 and 400 s after the ramp.
+
+| | Limit or target | Second run, 814737e3 | Third run, d5b1c91b |
+|---|---|---|---|
+| Wake p50 / p99 | 21 / 56 to 116; p99 ≤ 200 | 50 / 713 | 46 / **579** |
+| Wake p99 before the first fault | | 738 | 453 |
+| Failed operations; wakes | < 0.01% | 0.25%; 149 | **0.18%**; 41 of 250,580 |
+| Busy cores of wakedb; µs per read | ≤ 192; 66 | 348; 232 | **311**; 208 |
+| Commit p50 / p99 | 55 / 130 | 70 / 772 | **67 / 390** |
+| Read p50 / p99 | | 10 / 4,899 | 10 / 3,825 |
+| GETs/s; of layers | | 17,751; 12,532 | 14,863; 9,632 |
+| Disk reads/s of a node | | 7,300 | 5,900 |
+| Writes not read back | 0 | 19,669 | 0 of 24,823,271, after 12 repeated read-backs |
+| Time to create the forks | | 4.6 minutes, with other generator settings | 1.3 to 2.6 minutes per region |
+
+**This run does not separate the changes' gains, nor them from the VMs' differences.** Their own measurements are in the entries on [capacity](region-capacity.md), [sparse tenants](sparse-tenants.md), [the replaced disk](replaced-disk.md),
+[second nodes](wakes-on-second-node.md), [replicas](replica-feedback.md), [the store's recovery](store-recovery.md) and [false takeovers](false-takeovers.md).
+None of 955 million requests had a wrong answer, and the history checker found no violation in 518,023 operations. 3,852 writes had an unknown outcome. 59 wakes reported no store request, which we did not examine.
+
+| Wakes, mean ms by cause | Latency | Generator | Network, retries | Open | Pages | CPU | Commit | Other in the node | Retried |
+|---|---|---|---|---|---|---|---|---|---|
+| **Limit,** p50; p99 | 21; 56 to 116 | | | | | | | | |
+| p45 to p55 | 46 | 1 | 11 | 1 | 5 | 2 | 2 | 24 | 0% |
+| Up to p90 | 50 | 1 | 13 | 1 | 6 | 3 | 5 | 22 | 0% |
+| p90 to p99 | 195 | 4 | 85 | 8 | 28 | 5 | 15 | 50 | 0% |
+| p98.5 to p99.5 | 645 | 8 | 330 | 55 | 119 | 6 | 17 | 110 | 0% |
+| Slowest 1% | 2,233 | 5 | 1,692 | 83 | 273 | 5 | 20 | 155 | 35% |
+
+"Other" is mostly the GET that verifies the manifest, which is the limit. A typical wake is at 2.2 times the limit, and half of the excess is outside the node.
+
+| What the machines did, in cores of 8 | wakedb, user | wakedb, kernel | Tunnel, of its 1 | Stolen | Idle | Disk reads/s; ms each | Retransmissions/s |
+|---|---|---|---|---|---|---|---|
+| Nodes: median | 1.64 | 0.69 | 0.77 | 0.24 | 3.6 | 5,900; 0.31 | 9 |
+| Ninth decile of each column | 1.79 | 0.76 | 0.80 | 0.78 | 3.8 | 6,200; 0.44 | 53 |
+| Maximum | 2.08 | 0.84 | 0.87 | 1.65 | 4.1 | 6,600; 0.72 | 149 |
+| Stores: median | 0.56 | 0.59 | 0.50 | 0.29 | 5.5 | | 14 |
+
+### Why the last were last
+
+| Share of the slowest 1% | Cause | Evidence |
+|---|---|---|
+| 27% | A fault: the node that lost its disk, with 0.7% of the wakes | It missed its disk 4,558 times a second and read 2,869 times from peers, against 590 of 2,400 before. That took its tunnel to 81 to 91%. Every fork counts in full there, so its refill never ends. |
+| 33% | Slower machines: the next nine nodes, with 6.5% of the wakes | They lost 0.8 to 1.7 cores to their hosts, and retransmitted 49 to 149 segments a second. They had 2.4 or more idle cores. |
+| Not counted | Waiting for others: the kill | The wake p99 was 3.2 s in its 30 s, because [ten survivors each read the whole log](bugs/peak-702-each-survivor-reads-whole-log.md). |
+
+### What stands in the way
+
+1. **The rig is part of the limit.** Each node's tunnel is one thread at 77%, so a stall of its vCPU queues all of that node's traffic. Half of the time at p99 is in the network, and the nodes refused only 3 wakes for lack of CPU.
+   We cannot say what the p99 would be on a real network. Fewer reads per node would need more VMs than we had.
+2. **Passing wakes to a second node cannot help there.** It passed 2,267 wakes. The nodes' workers were mostly idle, and a client's request still crosses the slow tunnel first.
+3. **Eight nodes resigned 16 times without an injected fault,** 14 times for slow links to their peers. Seven of them lost 0.6 cores or more to their hosts, so those links probably were slow. One resigned four times in a minute.
+4. **99% of the failures are local reads.** In the logged samples they were never sent, but waited 10 s for their database's connection pool in the generator, which has room for a mean latency of 60 ms.
+5. **CPU time is three times the budget.** [The profile is flat](region-capacity.md).
+
+The shedder counted 102,000 attempts during the load. The second run's 3.4 million included its set-up and read-back, so the two are not comparable.
+
+### The rehearsals
+
+| Rig, with all three faults | Code | Load | Wake p50 / p99 | Failed | What it showed |
+|---|---|---|---|---|---|
+| 36 nodes and 12 stores on one machine, at a load average of 55 from other work; 20 MB files | c6889ed0 | 0.01 | 180 / 1,426 | 7.7% | Only that the scripts work. An injected 503 could keep a node from starting. |
+| 36 nodes of 2 cores on separate VMs; 200 MB files | 7942cfad | 0.05 | 50 / 436 | 0.057% | Stable, with no violation in 168,293 operations. [Pins were dropped](bugs/peak-701-pins-are-dropped-while-bucket-is-paced.md) in three regions. |
+
+On the second rig, all twelve stores were then paused for 5 s. The wake p99 was normal from 5 s after the pause, but reads of busy databases failed until 20 s after it, so **X6 was missed.** That code lacks the changes to [the store's recovery](store-recovery.md).
+
 ## The second run
 
 **The whole peak now holds its rates through its faults, and X3 is still missed.** On 814737e3, 132 nodes served 400,000 databases for 10 minutes, and no region collapsed.

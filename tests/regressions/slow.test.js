@@ -7,6 +7,7 @@ const intermittentBugIds = [
   "cache-505",
   "cache-506",
   "cache-507",
+  "check-723",
   "core-16",
   "core-503",
   "core-505",
