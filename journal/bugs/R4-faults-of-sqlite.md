@@ -18,7 +18,7 @@ The project copies no code and takes no input from such reports, so those 18 wer
 ## The second attempt
 
 The cases of the withdrawn patches that gave wrong rows were debugged again from their bytecode and the source of 3.53.4 alone, without those patches or any later SQLite. That gave 13 patches, from `in-descending-index-null` on.
-They also correct two new finds ([a descending index](s2-losses-3-not-in-ignores-null.md), [secure-delete](s2-losses-2-fts5-matches-next-term.md)) and the collation of a correlated subquery.
+They also correct two new finds ([a descending index](check-703-not-in-ignores-null.md), [secure-delete](check-702-fts5-matches-next-term.md)) and the collation of a correlated subquery.
 
 | Decision | Rejected | Cost |
 |---|---|---|

@@ -1,4 +1,4 @@
-# After secure-delete, FTS5 returns the rows of the next term (s2-losses-2)
+# After secure-delete, FTS5 returns the rows of the next term (check-702)
 
 - **Found by:** an independent check (a model), which compared random searches with a plain table.
 - **Symptom:** After the last rows of a frequent term were deleted, `apple cherry` matched rows with `banana cherry`. If all of them were deleted, the preceding term missed rows (a case of [R4](R4-faults-of-sqlite.md)).

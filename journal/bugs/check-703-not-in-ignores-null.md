@@ -1,4 +1,4 @@
-# NOT IN ignores the NULL of a descending index (s2-losses-3)
+# NOT IN ignores the NULL of a descending index (check-703)
 
 - **Found by:** an independent check (a model), which compared random queries with and without indexes.
 - **Symptom:** `x IN (SELECT c FROM t)` gave 0 instead of NULL if an index started with `c DESC`. `DELETE ... WHERE id NOT IN (...)` removed 2 of 3 rows instead of none. 0.4.0 and SQLite itself do the same.
